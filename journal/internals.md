@@ -106,7 +106,7 @@ about 5 kB/s however often it is written. A write after a quiet spell leaves at 
 
 A sweep costs what changed, not what is held. The store keeps two *journals*, which say which items each write put and
 which it removed. They survive restarts, and a new home gets them with the data. The sender looks up the writes that the peer
-lacks, and reads only those rows.
+lacks, and reads only those rows. A write that removes over eight of a unit's *counts*, the parts of its numbers, [names them all at once](cheap-resets.md).
 
 The sweep goes in chunks of about a fifth of a second of link time. Each is durable progress, and goes on to the receiver's
 other peers at once. The tail follows a chunk's span from the moment that it is sent, so a sweep ends under steady writes.

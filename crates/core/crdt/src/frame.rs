@@ -2,7 +2,7 @@
 
 use itertools::{EitherOrBoth, Itertools};
 
-use crate::item::seek;
+use crate::item::{is_count, seek};
 use crate::{Border, KeyDelta, Knowledge, Part, Removals, Span, Unit, Vector, Version, Versions, overlap};
 
 /// All that changed in a span between two states of knowledge.
@@ -69,7 +69,8 @@ impl Frame {
     /// Merges the frame's listing of a unit, which may have no parts, into the receiver's state of it.
     ///
     /// `known` is the receiver's knowledge there before the frame, and must cover `base`. Returns the delta to log:
-    /// every listed part, changed or not, and every other part that lost a version.
+    /// every listed part, changed or not, and every other part that lost a version. If the frame lists all the unit's
+    /// [counts](crate::COUNTS), so does that delta: a peer that it is passed on to may hold some that were never here.
     pub fn merge_unit(&self, known: &Vector, mine: &mut Unit, listed: &Unit, reach: Reach) -> Unit {
         let mut touched = Unit::named(listed.name.clone());
         let mut at = 0;
@@ -77,17 +78,27 @@ impl Frame {
             let own = seek(&mine.parts, &mut at, &part.name).map_or(&[][..], |own| &own.versions);
             Part { name: part.name.clone(), versions: self.merge_versions(known, own, &part.versions) }
         }));
+        if listed.lists_all_counts() {
+            let mut at = 0;
+            let is_unlisted = |part: &&Part| is_count(&part.name) && seek(&listed.parts, &mut at, &part.name).is_none();
+            let left = |part: &Part| Part {
+                name: part.name.clone(),
+                versions: self.merge_versions(known, &part.versions, &[]),
+            };
+            touched.list_all(mine.parts.iter().filter(is_unlisted).map(left));
+        }
         if reach != Reach::Listed {
             let removed = |version: &Version| {
                 self.upto.has(version.dot) && (reach == Reach::Whole || !self.base.has(version.dot))
             };
             let mut at = 0;
             let loses =
-                |part: &&Part| part.versions.iter().any(removed) && seek(&listed.parts, &mut at, &part.name).is_none();
-            touched.list_all(mine.parts.iter().filter(loses).map(|part| {
+                |part: &&Part| part.versions.iter().any(removed) && seek(&touched.parts, &mut at, &part.name).is_none();
+            let losers = Vec::from_iter(mine.parts.iter().filter(loses).map(|part| {
                 let versions = part.versions.iter().filter(|version| !removed(version)).cloned().collect();
                 Part { name: part.name.clone(), versions }
             }));
+            touched.list_all(losers);
         }
         mine.set_all(touched.parts.iter().cloned());
         touched

@@ -38,6 +38,20 @@ pub struct Part {
     pub versions: Versions,
 }
 
+/// What the names of a unit's *counts* start with. They are its last parts: small ones, and some for each writer.
+///
+/// No part has just this name. A delta lists it to say that it lists all the unit's counts, and that the others were removed.
+pub const COUNTS: &[u8] = &[0xFF];
+
+/// A count with so many concurrent versions is *crowded*.
+pub const CROWDED_VERSIONS: usize = 5;
+
+/// Whether this is the name of one of a unit's [counts](COUNTS).
+#[inline]
+pub(crate) fn is_count(part: &[u8]) -> bool {
+    part.first() == COUNTS.first()
+}
+
 /// Parts to be inserted, each with the index of the old part that will follow it.
 type NewParts = SmallVec<[(usize, Part); 1]>;
 
@@ -74,6 +88,24 @@ impl Unit {
     #[inline]
     pub fn find(&self, part: &[u8]) -> Result<usize, usize> {
         self.parts.binary_search_by(|candidate| compare_names(&candidate.name, part))
+    }
+
+    /// Its [counts](COUNTS).
+    #[inline]
+    pub fn counts(&self) -> &[Part] {
+        &self.parts[self.parts.partition_point(|part| !is_count(&part.name))..]
+    }
+
+    /// Whether this unit of a delta lists all its [counts](COUNTS).
+    #[inline]
+    pub fn lists_all_counts(&self) -> bool {
+        self.counts().first().is_some_and(|first| first.name.len() == COUNTS.len())
+    }
+
+    /// Whether one of its counts is [crowded](CROWDED_VERSIONS).
+    #[inline]
+    pub fn has_crowded_count(&self) -> bool {
+        self.counts().iter().any(|part| part.versions.len() >= CROWDED_VERSIONS)
     }
 
     /// Replaces one part of a state, which keeps no part without versions.
@@ -125,6 +157,30 @@ impl Unit {
             match self.seek(&mut at, &part.name) {
                 Some(old) => *old = part,
                 None => new.push((at, part)),
+            }
+        }
+        self.insert_all(new);
+    }
+
+    /// The same with copies of a later delta's parts. `note` is given each, and the part that it replaces.
+    ///
+    /// A busy unit is listed again and again for each link, mostly with the same names, so those are not copied.
+    pub fn list_copies<'a>(
+        &mut self,
+        parts: impl IntoIterator<Item = &'a Part>,
+        mut note: impl FnMut(&Part, Option<&Part>),
+    ) {
+        let (mut new, mut at) = (NewParts::new(), 0);
+        for part in parts {
+            let is_next = self.parts.get(at).is_some_and(|next| next.name == part.name);
+            if is_next || self.seek(&mut at, &part.name).is_some() {
+                let old = &mut self.parts[at];
+                note(part, Some(old));
+                old.versions.clone_from(&part.versions);
+                at += 1;
+            } else {
+                note(part, None);
+                new.push((at, part.clone()));
             }
         }
         self.insert_all(new);
@@ -209,26 +265,31 @@ impl KeyDelta {
         pairs.map(|pair| pair.reduce(merge)).collect()
     }
 
-    /// The part of this delta that lies in the span, unless that is nothing.
-    pub fn within(&self, span: &Span) -> Option<Self> {
+    /// What of this delta lies in the span, unless that is nothing: whether it is whole, and its units.
+    pub fn units_within(&self, span: &Span) -> Option<(bool, &[Unit])> {
         let units_before =
             |border: &Border| self.units.partition_point(|unit| !border.precedes(self.position, &self.key, &unit.name));
         let units = self.units.get(units_before(&span.start)..units_before(&span.end))?;
         let whole = self.whole && overlap(span, &Border::around_key(self.position, &self.key)).is_some();
-        (whole || !units.is_empty()).then(|| Self {
-            position: self.position,
-            key: self.key.clone(),
-            whole,
-            units: units.iter().cloned().collect(),
-        })
+        (whole || !units.is_empty()).then_some((whole, units))
+    }
+
+    /// A copy of that.
+    pub fn within(&self, span: &Span) -> Option<Self> {
+        let (whole, units) = self.units_within(span)?;
+        Some(Self { position: self.position, key: self.key.clone(), whole, units: units.iter().cloned().collect() })
     }
 
     /// The parts of sorted deltas that lie in the span.
     pub fn all_within<'a>(sorted: &'a [Self], span: &'a Span) -> impl Iterator<Item = Self> + 'a {
+        Self::reaching(sorted, span).filter_map(|delta| delta.within(span))
+    }
+
+    /// Those of the sorted deltas that may have something in the span.
+    pub fn reaching<'a>(sorted: &'a [Self], span: &'a Span) -> impl Iterator<Item = &'a Self> {
         let before = |position: Position| sorted.partition_point(|delta| delta.position < position);
         let rest = &sorted[span.start.position().map_or(sorted.len(), before)..];
-        let reached = rest.iter().take_while(|delta| !span.end.precedes(delta.position, &delta.key, &[]));
-        reached.filter_map(|delta| delta.within(span))
+        rest.iter().take_while(|delta| !span.end.precedes(delta.position, &delta.key, &[]))
     }
 
     /// The bytes of its key, names and payloads.

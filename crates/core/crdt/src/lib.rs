@@ -32,7 +32,7 @@ pub use closing::{Closing, Closings};
 pub use frame::{Frame, Reach};
 pub use gathered::Gathered;
 pub use index::{Derive, Derived, Index, TALLIES};
-pub use item::{KeyDelta, Part, Unit, Version, Versions, compare_names};
+pub use item::{COUNTS, CROWDED_VERSIONS, KeyDelta, Part, Unit, Version, Versions, compare_names};
 pub use key::{KEY_BYTES_MAX, Key, Memo, NAME_BYTES, Step};
 pub use knowledge::Knowledge;
 pub use packed::Packed;

@@ -4,8 +4,13 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Blob, Border, Dot, KeyDelta, Part, Position, Span, Unit, Vector, overlap};
+use crate::item::is_count;
+use crate::{Blob, Border, COUNTS, Dot, KeyDelta, Part, Position, Span, Unit, Vector, overlap, probe};
+
+/// A write that takes from more of a unit's counts than this names them all at once.
+const NAMED_COUNTS_MAX: usize = 8;
 
 /// A write that took versions from an item without putting its own there.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,7 +19,7 @@ pub struct Removal {
     pub position: Position,
     /// The key.
     pub key: Blob,
-    /// The unit and the part, or none for all of the key.
+    /// The unit and the part, or none for all of the key. The part [`COUNTS`] stands for all of those.
     pub item: Option<(Blob, Blob)>,
     /// The write, or a later one of its actor.
     pub dot: Dot,
@@ -24,13 +29,33 @@ pub struct Removal {
 type Place<'a> = (Position, &'a [u8], Option<(&'a [u8], &'a [u8])>);
 
 impl Removal {
-    /// The removals of a write, from what it did to one key.
-    pub fn of_write(delta: &KeyDelta, dot: Dot) -> impl Iterator<Item = Self> {
+    /// The removals of a write, from what it did to one key. It `may_join` counts from protocol 8 on.
+    pub fn of_write(delta: &KeyDelta, dot: Dot, may_join: bool) -> impl Iterator<Item = Self> {
         let parts = delta.units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part)));
         let taken_from = parts.filter(move |(_, part)| part.versions.iter().all(|version| version.dot != dot));
-        let items = taken_from.map(|(unit, part)| Some((unit.name.clone(), part.name.clone())));
-        let items = delta.whole.then_some(None).into_iter().chain(items);
+        let mut items = SmallVec::from_iter(taken_from.map(|(unit, part)| (unit.name.clone(), part.name.clone())));
+        if may_join {
+            Self::join_counts(&mut items);
+        }
+        let items = delta.whole.then_some(None).into_iter().chain(items.into_iter().map(Some));
         items.map(move |item| Self { position: delta.position, key: delta.key.clone(), item, dot })
+    }
+
+    /// Takes the sorted items that one write has taken from, and leaves one name for the counts of each unit that has many.
+    ///
+    /// A reset takes a count from each writer. Were each named, a counter's removals would grow as writers times resetters.
+    #[inline]
+    pub fn join_counts(items: &mut SmallVec<[(Blob, Blob); 1]>) {
+        if items.len() <= NAMED_COUNTS_MAX {
+            return;
+        }
+        for counts in items.chunk_by_mut(|one, next| one.0 == next.0 && is_count(&one.1) && is_count(&next.1)) {
+            if counts.len() > NAMED_COUNTS_MAX {
+                probe!("a write names all of a unit's counts");
+                counts.iter_mut().for_each(|(_, part)| *part = COUNTS.into());
+            }
+        }
+        items.dedup();
     }
 
     /// Where what it names begins.
@@ -104,13 +129,13 @@ impl Removals {
         Self { named: named.collect(), forgotten: forgotten.beyond(base).collect() }
     }
 
-    /// Whether one of them names this item, or its key.
+    /// Whether one of them names this item: by itself, among its unit's counts, or by its key.
     pub fn name(&self, position: Position, key: &[u8], unit: &[u8], part: &[u8]) -> bool {
         let has = |item| self.named.binary_search_by(|removal| removal.place().cmp(&(position, key, item))).is_ok();
-        has(None) || has(Some((unit, part)))
+        has(None) || has(Some((unit, part))) || (is_count(part) && has(Some((unit, COUNTS))))
     }
 
-    /// The deltas that list what they name, with no versions.
+    /// The deltas that list what they name, with no versions. A frame with these must also list each live item that they [name](Self::name).
     pub fn deltas(&self) -> Vec<KeyDelta> {
         let delta_of = |same_key: &[Removal]| {
             let Removal { position, key, item, .. } = &same_key[0];

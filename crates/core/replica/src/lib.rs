@@ -70,7 +70,7 @@ use std::ops::RangeInclusive;
 
 use cellmesh_crdt::Position;
 
-pub use accept::Verdict;
+pub use accept::{Trim, Verdict};
 pub use browse::KeyPage;
 pub use cache::LongHold;
 pub use config::{Config, JournalLimits, LargeKeys};

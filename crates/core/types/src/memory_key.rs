@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
-use cellmesh_crdt::{Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
+use cellmesh_crdt::{
+    Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version, protocol,
+};
 use smallvec::{SmallVec, smallvec};
 
 /// What a cell tells a key about itself.
@@ -60,7 +62,8 @@ impl MemoryKey {
 
     /// An empty key that reads and removes as `key` does.
     pub(crate) fn beside(key: &mut dyn Key) -> Self {
-        Self::new(Surroundings::of(key))
+        let protocol = (0..=protocol::latest()).rfind(|protocol| key.allows(*protocol)).unwrap_or(0);
+        Self { protocol, ..Self::new(Surroundings::of(key)) }
     }
 
     /// The units as they were at the last read or commit.

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Dot, Key};
+use cellmesh_crdt::{Blob, Dot, Key, Part};
 use smallvec::SmallVec;
 
 use crate::kind::{Kind, Tags, scan_prefix};
@@ -56,9 +56,9 @@ fn remove_all_units(key: &mut dyn Key, tags: Tags) {
     index::for_each_numbered(key, tags, |unit| {
         scratch.replace_unit(unit.clone());
         remove_unit(&mut scratch, &unit.name);
-        for part in scratch.unit(&unit.name).into_iter().flat_map(|left| &left.parts) {
-            let payload = number::strongest_version(part).map(|version| version.payload.clone());
-            remains.extend(payload.map(|payload| (unit.name.clone(), part.name.clone(), payload)));
+        if let Some(left) = scratch.unit(&unit.name) {
+            let carried = |part: &Part| Some((unit.name.clone(), part.name.clone(), number::carried_over(left, part)?));
+            remains.extend(left.parts.iter().filter_map(carried));
         }
         scratch.clear();
     });

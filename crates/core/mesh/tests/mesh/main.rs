@@ -16,6 +16,7 @@ mod old_disks;
 mod quotas;
 mod random;
 mod relays;
+mod resets;
 mod retiring;
 mod revoking;
 mod routes;

@@ -96,7 +96,9 @@ impl Merge<'_> {
 fn is_logged_as_listed(delta: &KeyDelta, span: &Span) -> bool {
     match delta.whole.then(|| Border::around_key(delta.position, &delta.key)) {
         Some(key) => span.start <= key.start && key.end <= span.end,
-        None => !delta.units.is_empty() && delta.units.iter().all(|unit| !unit.parts.is_empty()),
+        None => {
+            !delta.units.is_empty() && delta.units.iter().all(|unit| !unit.parts.is_empty() && !unit.lists_all_counts())
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use cellmesh_crdt::{Frame, KeyDelta, Part, Vector};
 
 /// Raises the frame's base to what the peer knows, and leaves out the items that no later write has touched.
 ///
-/// A key that is touched as a whole must list all its items, so it stays as it is.
+/// A key that is touched as a whole must list all its items, so it stays as it is. So does a unit that lists all its counts.
 pub(super) fn leave_out(frame: &mut Frame, theirs: &Vector) {
     let Frame { span, base, upto, keys, removals, .. } = frame;
     if !theirs.covers(&removals.forgotten) || theirs.retracts_from(upto) || upto.retracts_from(theirs) {
@@ -23,7 +23,9 @@ pub(super) fn leave_out(frame: &mut Frame, theirs: &Vector) {
                         || part.versions.iter().any(|version| !base.has(version.dot))
                         || removals.name(*position, key, &unit.name, &part.name)
                 };
-                unit.parts.retain(|part| is_news(part));
+                if !unit.lists_all_counts() {
+                    unit.parts.retain(|part| is_news(part));
+                }
                 !unit.parts.is_empty()
             });
         }

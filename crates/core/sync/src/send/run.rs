@@ -55,7 +55,9 @@ fn last_state(deltas: &[(&KeyDelta, bool)]) -> Option<KeyDelta> {
         let mut new = Vec::new();
         for unit in &delta.units {
             match state.units.binary_search_by(|listed| listed.name.cmp(&unit.name)) {
-                Ok(index) if takes_all => state.units[index].list_all(unit.parts.iter().cloned()),
+                Ok(index) if takes_all || state.units[index].lists_all_counts() => {
+                    state.units[index].list_copies(&unit.parts, |_, _| {})
+                }
                 Ok(index) => {
                     probe!("sync: the peer changed an item that a run sends");
                     let listed = &mut state.units[index];

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{
-    Actor, Blob, Border, Dot, Frame, KeyDelta, Part, Position, Removal, Removals, Span, Unit, Vector, overlap, probe,
+    Actor, Blob, Border, Dot, Frame, KeyDelta, Position, Removal, Removals, Span, Unit, Vector, overlap, probe,
 };
 use cellmesh_replica::Record;
 use itertools::Itertools;
@@ -58,7 +58,6 @@ impl Window {
         if echo.is_some() && !has_run && self.runs_over(span).is_empty() {
             return self.list_record(record, span, echo);
         }
-        let weight = record.keys.iter().map(weight::of_key).sum::<usize>() + record.removals.memory_bytes();
         let may_run = || {
             let cuts_a_key = is_inside_key(&span.start) || is_inside_key(&span.end);
             !cuts_a_key
@@ -66,11 +65,14 @@ impl Window {
                 && self.runs_over(span).is_empty()
                 && !planted::on(Bug::RevivedRemoval)
         };
-        let kept_weight = weight + size_of::<Record>();
-        if record.span != *span || self.kept_weight + kept_weight > kept_weight_max || !(has_run || may_run()) {
+        let weight = (record.span == *span && (has_run || may_run()))
+            .then(|| record.keys.iter().map(weight::of_key).sum::<usize>() + record.removals.memory_bytes());
+        let Some(weight) = weight.filter(|weight| self.kept_weight + weight + size_of::<Record>() <= kept_weight_max)
+        else {
             self.runs_over(span).iter().for_each(|start| self.list_run(start));
             return self.list_record(record, span, echo);
-        }
+        };
+        let kept_weight = weight + size_of::<Record>();
         let new = || Run { span: span.clone(), records: Vec::new(), weight: 0, kept_weight: 0 };
         let (run, weight) = (self.runs.entry(span.start.clone()).or_insert_with(new), echo.map_or(weight, |_| 0));
         run.records.push((record.clone(), echo.cloned()));
@@ -111,14 +113,15 @@ impl Window {
         for removal in record.removals.between(span, &record.before, &record.after).named {
             self.add_removal(removal);
         }
-        for delta in KeyDelta::all_within(&record.keys, span) {
-            if delta.whole && !planted::on(Bug::RevivedRemoval) {
-                let whole = key_span(&delta, span);
+        for delta in KeyDelta::reaching(&record.keys, span) {
+            let Some((is_whole, units)) = delta.units_within(span) else { continue };
+            if is_whole && !planted::on(Bug::RevivedRemoval) {
+                let whole = key_span(delta, span);
                 self.take_units(&whole).for_each(drop);
                 self.weight += whole_weight(self.wholes.overlaps(&whole));
                 self.wholes.insert(whole, (delta.position, delta.key.clone()));
             }
-            for unit in delta.units {
+            for unit in units {
                 self.list(
                     Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() },
                     unit,
@@ -148,18 +151,19 @@ impl Window {
                 let border = Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() };
                 if !self.wholes.contains_key(&border) {
                     let Some(listed) = self.units.get(&border) else { continue };
-                    unit.parts.retain(|part| listed.find(&part.name).is_ok());
+                    if !listed.lists_all_counts() {
+                        unit.parts.retain(|part| listed.find(&part.name).is_ok());
+                    }
                 }
                 probe!("sync: the peer changed an item that a window sends");
-                self.list(border, unit);
+                self.list(border, &unit);
             }
         }
     }
 
     fn add_removal(&mut self, removal: Removal) {
         let here = self.removals.entry(removal.start()).or_default();
-        let order = |it: &Removal| (it.item.clone(), it.dot.actor);
-        match here.binary_search_by_key(&order(&removal), order) {
+        match here.binary_search_by(|it| (&it.item, it.dot.actor).cmp(&(&removal.item, removal.dot.actor))) {
             Ok(index) => here[index].dot = here[index].dot.max(removal.dot),
             Err(index) => {
                 self.weight += removal.memory_bytes();
@@ -188,18 +192,20 @@ impl Window {
         Removals::new(named, Vector::default())
     }
 
-    fn list(&mut self, border: Border, unit: Unit) {
+    fn list(&mut self, border: Border, unit: &Unit) {
         let listed = self.units.entry(border).or_insert_with_key(|border| {
             let empty = Unit::named(unit.name.clone());
             self.weight += entry_weight(border, &empty);
             empty
         });
-        let planted_out = |part: &Part| planted::on(Bug::RevivedRemoval) && part.versions.is_empty();
-        for part in unit.parts.iter().filter(|part| !planted_out(part)) {
-            self.weight += weight::of_part(part);
-            self.weight -= listed.find(&part.name).map_or(0, |index| weight::of_part(&listed.parts[index]));
-        }
-        listed.list_all(unit.parts.into_iter().filter(|part| !planted_out(part)));
+        let drops_removals = planted::on(Bug::RevivedRemoval);
+        listed.list_copies(
+            unit.parts.iter().filter(|part| !drops_removals || !part.versions.is_empty()),
+            |part, old| {
+                self.weight += weight::of_part(part);
+                self.weight -= old.map_or(0, weight::of_part);
+            },
+        );
     }
 
     /// Closes the window over the span, and returns its frames.

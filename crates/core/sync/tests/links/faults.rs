@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use crate::costs::SMALL_JOURNALS;
 use crate::net::{Net, TICK, everything};
-use crate::versions::Change;
+use crate::versions::{Change, FIRST_COUNT};
 
 const CELLS: usize = 4;
 
@@ -79,6 +79,19 @@ fn write(net: &mut Net, random: &mut StdRng, cell: usize) {
     net.write(cell, &key, change);
 }
 
+/// A few units gain many counts, and are often reset.
+fn count_or_reset(net: &mut Net, random: &mut StdRng, cell: usize) {
+    let (key, unit) = (format!("key-{}", random.random_range(0..3)), random.random_range(0..2));
+    let share = pick(random, &[0.05, 0.5]);
+    let counts = (FIRST_COUNT..FIRST_COUNT + 24).filter(|_| random.random_bool(share)).collect();
+    let payload = vec![random.random(); random.random_range(0..30)].into();
+    match random.random_range(0..10) {
+        0..5 => net.write(cell, &key, Change::Count(unit, counts, payload)),
+        5..8 => net.write(cell, &key, Change::Reset(unit, counts, payload)),
+        _ => write(net, random, cell),
+    }
+}
+
 /// Starts to fetch a few keys, and checks them as they are now.
 fn read(net: &Net, random: &mut StdRng, cell: usize) {
     for key in [0..2, 2..60, 2..60].map(|keys| format!("key-{}", random.random_range(keys))) {
@@ -89,6 +102,10 @@ fn read(net: &Net, random: &mut StdRng, cell: usize) {
 
 /// With `reads_ahead`, every backlog is announced at once, and clients read all along.
 fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
+    run_writing(write, seed, reads_ahead, journal);
+}
+
+fn run_writing(write: fn(&mut Net, &mut StdRng, usize), seed: u64, reads_ahead: bool, journal: JournalLimits) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = shrunken_net(random, journal);
     if reads_ahead {
@@ -161,4 +178,10 @@ fn replicas_converge_when_their_journals_keep_next_to_nothing() {
 #[test]
 fn reads_ahead_show_just_what_was_fetched() {
     run_seeds(60, |seed| run(seed, true, cellmesh_replica::Config::default().journal));
+}
+
+#[test]
+fn replicas_converge_when_removals_name_all_of_a_units_counts() {
+    let journals = [cellmesh_replica::Config::default().journal, SMALL_JOURNALS];
+    run_seeds(40, |seed| run_writing(count_or_reset, seed, seed % 3 == 0, journals[usize::from(seed % 4 == 0)]));
 }

@@ -22,6 +22,7 @@ mod oversize;
 mod patches;
 mod receipts;
 mod recovery;
+mod resets;
 mod storm;
 mod stragglers;
 mod throttle;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Position, RING, Span, Unit, Vector};
+use cellmesh_crdt::{Blob, Border, COUNTS, Dot, Key, Knowledge, Position, RING, Span, Unit, Vector};
 use cellmesh_replica::Access;
 use cellmesh_sim::{Effect, Operation};
 use itertools::Itertools;
@@ -15,6 +15,17 @@ pub enum Change {
     Put(u32, u8, Blob),
     Remove(u32, u8),
     Clear,
+    /// Puts these counts of a unit.
+    Count(u32, Vec<u8>, Blob),
+    /// The same, and removes all its other counts.
+    Reset(u32, Vec<u8>, Blob),
+}
+
+/// The parts from this number on are counts.
+pub const FIRST_COUNT: u8 = 200;
+
+fn part_name(part: u8) -> Blob {
+    if part < FIRST_COUNT { [part].into() } else { [COUNTS[0], part].into() }
 }
 
 /// A version: where its unit lies, its part and its dot.
@@ -29,7 +40,7 @@ fn names(key: &[u8], unit: &Unit) -> Vec<(Name, Blob)> {
 /// The version that an operation has made.
 fn version(operation: &Operation) -> Option<(Name, Blob)> {
     let Effect::Put(part, Some(payload)) = &operation.effect else { return None };
-    Some(((operation.member.clone(), [*part].into(), operation.dot), payload.clone()))
+    Some(((operation.member.clone(), part_name(*part), operation.dot), payload.clone()))
 }
 
 fn span_of(key: &str) -> Span {
@@ -45,7 +56,12 @@ impl Net {
             match &change {
                 Change::Put(unit, part, _) | Change::Remove(unit, part) => {
                     seen = open.unit(&unit.to_be_bytes()).map_or(Vec::new(), |unit| names(&key, unit));
-                    seen.retain(|(name, _)| *name.1 == [*part]);
+                    seen.retain(|(name, _)| name.1 == part_name(*part));
+                }
+                Change::Count(unit, parts, _) | Change::Reset(unit, parts, _) => {
+                    let is_reset = |name: &Blob| matches!(change, Change::Reset(..)) && name.starts_with(COUNTS);
+                    seen = open.unit(&unit.to_be_bytes()).map_or(Vec::new(), |unit| names(&key, unit));
+                    seen.retain(|(name, _)| is_reset(&name.1) || parts.iter().any(|part| name.1 == part_name(*part)));
                 }
                 Change::Clear => open.scan(&[], &mut |unit| {
                     seen.extend(names(&key, unit));
@@ -54,8 +70,14 @@ impl Net {
             }
             let time_ms = open.hybrid_time_ms();
             match &change {
-                Change::Put(unit, part, payload) => open.put(&unit.to_be_bytes(), &[*part], time_ms, payload.clone()),
-                Change::Remove(unit, part) => open.remove(&unit.to_be_bytes(), &[*part]),
+                Change::Put(unit, part, payload) => {
+                    open.put(&unit.to_be_bytes(), &part_name(*part), time_ms, payload.clone())
+                }
+                Change::Remove(unit, part) => open.remove(&unit.to_be_bytes(), &part_name(*part)),
+                Change::Count(unit, parts, payload) | Change::Reset(unit, parts, payload) => {
+                    seen.iter().for_each(|(name, _)| open.remove(&unit.to_be_bytes(), &name.1));
+                    parts.iter().for_each(|part| open.put(&unit.to_be_bytes(), &part_name(*part), 0, payload.clone()));
+                }
                 Change::Clear => open.clear(),
             }
             seen
@@ -73,14 +95,16 @@ impl Net {
             self.oracle.record(Operation { position, member, dot, past, effect, is_required: true })
         };
         for ((member, part, replaced), _) in done.value {
-            record(member, Vector::from_iter([replaced]), Effect::Put(part[0], None));
+            record(member, Vector::from_iter([replaced]), Effect::Put(part[part.len() - 1], None));
         }
-        if let Change::Put(unit, part, payload) = change {
-            record(
-                Border::at(position, &key, &unit.to_be_bytes()),
-                Vector::default(),
-                Effect::Put(part, Some(payload)),
-            );
+        let (unit, parts, payload) = match change {
+            Change::Put(unit, part, payload) => (unit, vec![part], payload),
+            Change::Count(unit, parts, payload) | Change::Reset(unit, parts, payload) => (unit, parts, payload),
+            Change::Remove(..) | Change::Clear => return,
+        };
+        for part in parts {
+            let member = Border::at(position, &key, &unit.to_be_bytes());
+            record(member, Vector::default(), Effect::Put(part, Some(payload.clone())));
         }
     }
 

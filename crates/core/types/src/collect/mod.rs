@@ -5,10 +5,12 @@
 
 mod losers;
 mod numbers;
+mod trim;
 
 use cellmesh_crdt::{Blob, CellId, Closing, Dot, Key, Part, Unit, Vector};
 
 pub use self::losers::CONFLICT_KEPT_MS;
+pub use self::trim::trim;
 use crate::expiry::{self, Expiry};
 use crate::kind::for_each_unit;
 use crate::number::{self, Item, Number, Role};
@@ -63,7 +65,7 @@ pub fn census(key: &mut dyn Key) -> Census {
                 | Role::Rerun
                 | Role::Forfeit
                 | Role::Tie => &mut census.cuts,
-                Role::Stub => &mut census.stubs,
+                Role::Stub | Role::OwnStub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,
                 Role::Fold => &mut census.folds,
             } += 1;

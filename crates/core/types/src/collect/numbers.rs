@@ -94,7 +94,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
         let is_garbage = |item: &Item| {
             match item.role {
             // They tell what is left of an estate.
-            Role::Cut | Role::Mark | Role::Notch | Role::Stub | Role::Forfeit if has_estate => false,
+            Role::Cut | Role::Mark | Role::Notch | Role::Stub | Role::OwnStub | Role::Forfeit if has_estate => false,
             Role::Forfeit => true,
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
             // A run that is younger, or that some replica never saw, may go on somewhere and come back.
@@ -108,7 +108,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             }),
             Role::Rerun => false,
             Role::Tie => number::tieable(unit).all(|dot| Some(dot) != number::tied(item)),
-            Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
+            Role::Stub | Role::OwnStub => new_anchor.is_some() || (stable.has)(item.version.dot),
             Role::Anchor => !kept_anchors.contains(&item.version.dot),
             Role::Fold => kept_folds.iter().all(|fold| fold.item.version.dot != item.version.dot),
         }

@@ -20,7 +20,7 @@ pub(crate) struct Occupied(BTreeSet<Blob>);
 impl Occupied {
     /// Returns whether the names are still few enough to keep.
     pub(crate) fn note(&mut self, unit: &Unit) -> bool {
-        let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub);
+        let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub | Role::OwnStub);
         let numbers = number::number_parts(unit);
         if Kind::of(unit).is_some() && (numbers.len() < unit.parts.len() || !Item::all(numbers).all(is_remnant)) {
             self.0.insert(unit.name.clone());

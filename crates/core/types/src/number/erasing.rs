@@ -51,7 +51,8 @@ pub(crate) fn is_erased_in_part(
 
 /// Cuts, stubs and voids outlast a removal.
 fn is_taken(item: &Item, is_erased: impl Fn(Dot) -> bool) -> bool {
-    !matches!(item.role, Role::Cut | Role::Stub | Role::Void | Role::Pairing) && is_erased(item.version.dot)
+    !matches!(item.role, Role::Cut | Role::Stub | Role::OwnStub | Role::Void | Role::Pairing)
+        && is_erased(item.version.dot)
 }
 
 /// Whether a round that had not heard of an erasure has folded the number, as only an old disk brings about.
@@ -78,10 +79,10 @@ pub(crate) fn erasing(
         }
     }
     if was_folded_regardless(&number, erasers, &is_erased) {
-        edits.leave_stub(unit, WHOLE_UNIT, actor);
+        edits.leave_stub(WHOLE_UNIT);
     } else if number.anchors.iter().any(|anchor| !is_erased(anchor.version.dot)) {
         // A later round takes in only what the erasure has left, and a stub would put its fold in doubt.
-        edits.puts.remove(&Role::Stub.part_name(WHOLE_UNIT, b""));
+        edits.stubs.remove(WHOLE_UNIT);
     }
     edits
 }

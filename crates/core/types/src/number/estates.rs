@@ -204,12 +204,15 @@ fn rivals(number: &Number) -> Vec<Dot> {
 }
 
 /// The last of each actor's writes to the number that the rivals had seen. A stub that knows of the heir is later than they are.
+///
+/// An [overtaken](super::stubs) reset counts as theirs, since no stub tells any more whether they had seen it.
 fn seen_by(rivals: &[Dot], heir: Dot, number: &Number) -> Vector {
     let is_of_revival = is_of_revival(number);
     let stubs = number.items().filter(|item| item.role == Role::Stub && !is_of_revival(item.version.dot));
     let stubs = stubs.map(|stub| stub.witnessed().collect::<Vector>());
     let stubs = stubs.filter(|stub| !stub.has(heir) && rivals.iter().any(|rival| stub.has(*rival)));
-    let seen = stubs.fold(rivals.iter().copied().collect(), |seen: Vector, stub| seen.join(&stub));
+    let overtaken = super::stubs::overtaken(number.unit, &number.place);
+    let seen = stubs.fold(overtaken.join(&rivals.iter().copied().collect()), |seen, stub| seen.join(&stub));
     let cuts = points(number).into_iter().filter(|point| seen.has(point.item.version.dot));
     cuts.map(|cut| cut.seen()).chain(seen.dots()).collect()
 }
@@ -233,11 +236,11 @@ pub(crate) fn forfeit(key: &mut dyn Key, unit_name: &[u8], place: &[u8], has_end
 
 /// Has a value that comes back with no increments replace those that another cell brings back from an older backup.
 pub(crate) fn renew_stubs(key: &mut dyn Key, unit_name: &[u8]) {
-    edit(key, unit_name, |unit, actor| {
+    edit(key, unit_name, |unit, _| {
         let mut edits = Edits::default();
         for stub in Item::all(super::number_parts(unit)).filter(|item| item.role == Role::Stub) {
             if !Item::at(unit, stub.place, b"").any(|item| matches!(item.role, Role::Run | Role::Fold)) {
-                edits.leave_stub(unit, stub.place, actor);
+                edits.leave_stub(stub.place);
             }
         }
         edits

@@ -16,6 +16,7 @@ mod long_double;
 mod notches;
 mod parts;
 mod read;
+mod stubs;
 mod ties;
 mod voids;
 mod write;
@@ -29,11 +30,10 @@ pub(crate) use parts::{
     Cut, Fold, Item, Role, Run, is_number_name, is_number_part, is_run_name, number_parts, parts_under, places,
 };
 pub(crate) use read::{Number, sum};
+pub(crate) use stubs::{OwnStub, carried_over};
 pub(crate) use ties::{Ties, tieable, tied};
 pub(crate) use voids::{Increment, Point, Terms, Void, add_voids, made_sure};
-pub(crate) use write::{
-    anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
-};
+pub(crate) use write::{anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset};
 
 /// The place of a unit's only number.
 pub(crate) const WHOLE_UNIT: &[u8] = b"";

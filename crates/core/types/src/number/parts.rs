@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Actor, Blob, Dot, Part, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, COUNTS, Dot, Part, Unit, Version};
 
-use super::Amount;
+use super::{Amount, OwnStub};
 use crate::payload::{self, Buffer};
 
-const NUMBER_PREFIX: u8 = 0xFF;
+const NUMBER_PREFIX: u8 = COUNTS[0];
 
 /// What a part is to its number. The numbers are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub(crate) enum Role {
     Cut = 1,
     /// Its id is the run's first dot.
     Mark = 2,
-    /// It has no id. It holds the dots of other actors' stubs that it replaced, if there were any.
+    /// It has no id. It holds the dots of other actors' [resets](super::stubs), if there were any.
     Stub = 3,
     /// Its id is the round. In a key with a deadline, it holds the dot of a write that it expires with.
     Anchor = 4,
@@ -41,12 +41,14 @@ pub(crate) enum Role {
     Tie = 11,
     /// Its id is the dot of a run with an [estate](super::estates).
     Forfeit = 12,
+    /// Its id is the actor. It came with protocol 8.
+    OwnStub = 13,
 }
 
 impl Role {
-    const ALL: [Self; 13] = {
-        use Role::{Anchor, Cut, Fold, Forfeit, Mark, Notch, Pairing, Pledge, Rerun, Run, Stub, Tie, Void};
-        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge, Tie, Forfeit]
+    const ALL: [Self; 14] = {
+        use Role::{Anchor, Cut, Fold, Forfeit, Mark, Notch, OwnStub, Pairing, Pledge, Rerun, Run, Stub, Tie, Void};
+        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing, Pledge, Tie, Forfeit, OwnStub]
     };
 
     fn id_bytes(self) -> usize {
@@ -57,6 +59,7 @@ impl Role {
             Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
             Self::Pairing => Self::Void.id_bytes() + size_of::<Dot>(),
             Self::Stub => 0,
+            Self::OwnStub => size_of::<Actor>(),
             Self::Anchor | Self::Fold => size_of::<u32>(),
         }
     }
@@ -94,6 +97,11 @@ impl<'a> Item<'a> {
         Self::all(parts).filter(move |item| item.place.len() == place_bytes)
     }
 
+    /// The versions of one part.
+    pub(super) fn named(unit: &'a Unit, part_name: &[u8]) -> impl Iterator<Item = Self> + use<'a> {
+        Self::all(unit.find(part_name).map_or(&[][..], |index| &unit.parts[index..=index]))
+    }
+
     fn new(part: &'a Blob, version: &'a Version) -> Option<Self> {
         let [NUMBER_PREFIX, middle @ .., role] = &**part else { return None };
         let role = *Role::ALL.get(usize::from(*role))?;
@@ -107,10 +115,11 @@ impl<'a> Item<'a> {
         [self.version.dot].into_iter().chain(taken_in)
     }
 
-    /// Writes to its number that must have come before it or with it, though they may be gone.
+    /// Writes to its number that must have come before it or with it, though they may be gone. The first is its own.
     pub(super) fn witnessed(&self) -> impl Iterator<Item = Dot> + use<> {
         let replaced: Option<Vec<Dot>> = (self.role == Role::Stub).then(|| payload::decode(self.version)).flatten();
-        replaced.into_iter().flatten().chain([self.version.dot]).chain(Cut::decode(*self).map(|cut| cut.seen()))
+        let named = Cut::decode(*self).map(|cut| cut.seen()).or_else(|| OwnStub::decode(self).map(|own| own.last));
+        [self.version.dot].into_iter().chain(replaced.into_iter().flatten()).chain(named)
     }
 
     pub(crate) fn round_in_id(&self) -> Option<u64> {
@@ -132,7 +141,7 @@ pub(crate) fn is_run_name(part_name: &[u8]) -> bool {
 
 /// The parts of all the unit's numbers.
 pub(crate) fn number_parts(unit: &Unit) -> &[Part] {
-    &unit.parts[unit.parts.partition_point(|part| !is_number_part(part))..]
+    unit.counts()
 }
 
 /// Those of the sorted parts that belong to numbers at or under a place, and perhaps a few of one further up.
@@ -180,8 +189,7 @@ impl<'a> Run<'a> {
 
     /// The run with this part name.
     pub(crate) fn named(unit: &'a Unit, part_name: &[u8]) -> Option<Self> {
-        let index = unit.find(part_name).ok()?;
-        Item::all(&unit.parts[index..=index]).find_map(Self::decode)
+        Item::named(unit, part_name).find_map(Self::decode)
     }
 
     pub(super) fn part_name(place: &[u8], actor: Actor, slot: u16) -> Buffer {
@@ -208,8 +216,7 @@ impl<'a> Run<'a> {
 
     /// This run's cuts or its marks.
     pub(super) fn all(&self, role: Role, unit: &'a Unit) -> impl Iterator<Item = Cut<'a>> + use<'a> {
-        let part = unit.find(&self.cut_name(role)).map_or(&[][..], |index| &unit.parts[index..=index]);
-        Item::all(part).filter_map(Cut::decode)
+        Item::named(unit, &self.cut_name(role)).filter_map(Cut::decode)
     }
 
     /// The cut or the mark that had seen most of this run.

@@ -53,7 +53,7 @@ impl<'a> Number<'a> {
                 Role::Cut => number.has_cut = true,
                 Role::Stub => number.has_stub = true,
                 Role::Void | Role::Pairing => number.has_void = true,
-                Role::Mark | Role::Notch | Role::Pledge | Role::Rerun | Role::Tie | Role::Forfeit => {}
+                Role::Mark | Role::Notch | Role::Pledge | Role::Rerun | Role::Tie | Role::Forfeit | Role::OwnStub => {}
             }
         }
         number

@@ -1,0 +1,44 @@
+# Making a counter's resets cheap
+
+**Problem.** On 61 machines at half of the peak, a return collapsed for good. The homes of the tag that all 240 ships write were full. Resets were 0.7% of that tag's writes, and three quarters of a home's time.
+A reset takes two seconds to reach the other ships, so a hundred are concurrent. Each cost in three ways:
+
+- It named a removal for each run that it saw.
+- It left a cut on each of those runs, and every later record listed all the concurrent cuts.
+- Its stub listed every actor that had ever reset the counter, so each restart of the fleet made every reset dearer. Past 128 KiB the counter crossed in pieces.
+
+## One removal
+
+| way | why not |
+| --- | --- |
+| Name the whole key | It needs no new form. But a sweep would then send all of a large hash for one field's reset. |
+| Name the unit | The same for a document's text. |
+| Leave the others' runs in place, under their cuts | No removal at all. But a deleted counter would keep twice as much, and a run would outlive its deadline and its deletion where no writes are concurrent. Not built. |
+| Have a relay remove only what lies between its frame's two vectors | Wrong on paper. An echo raises a window's base over a version that the relay never had. |
+| **Name the unit's counts, which are all the parts of its numbers** | Chosen, for a write that takes from over eight. |
+
+A window still lists each part. A sweep lists the name `COUNTS` and all the counts that are left, and the receiver removes the others. Its record then lists them all too, since its peers may hold counts that it never had.
+
+## Stubs
+
+The plan was one stub for each actor, and no list. That keeps what a void needs, the fact that an actor's run was here. But it loses which resets a dark `SET` had seen.
+`undelete` needs that to tell a right reset's cuts from the mistaken deletion's, even with three cells.
+
+| way | why not |
+| --- | --- |
+| No list | `undelete` brings back increments that the dark ship had seen replaced. |
+| List only the resets that directly precede | An actor's next stub replaces its last, and with it that link of the chain. |
+| A short list in each actor's stub | Ended actors' stubs would take five times the room. |
+| **One stub with the last eight resets, and an own stub for each actor once that is full** | Chosen. Up to eight resetters, nothing changes. |
+
+A reset that is off the list counts as seen by any dark assignment, since eight others have followed it and so it is no mistaken deletion. That is a guess in one case: a faulty script that ran at over eight cells.
+The first form forgot that a reset was overtaken when its actor reset again, and `undelete` gave 5321 for 5000. So a reset that drops only a few says so in their own stubs.
+
+A list of release 0.7.0 shrinks by 32 with each reset. All at once, a hundred concurrent resets would each write hundreds of own stubs.
+
+Deleting a whole hash writes the cuts of earlier resets again as its own, so `undelete` no longer knows whose they were. Release 0.7.0 does the same: see [undelete-5](bugs/undelete-5-a-dark-write-is-taken-to-have-seen-all.md).
+
+## Trims
+
+Dropping outranked cuts inside the merge diverges: the highest may be removed meanwhile. A home's own write does not, and passed 1,000 seeds in each of the model's three modes.
+A trim after every merge gained next to nothing at the home, since each link lists its record too. So a home waits until one run has five cuts. It spares a number with an estate, whose low cuts tell what a dark `SET` had seen.
