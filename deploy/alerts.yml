@@ -42,6 +42,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.cell }} found damaged data and is refilling it. Check its disk." }
 
+      - alert: DataFolderChanged
+        expr: cellmesh_data_displaced == 1 or cellmesh_handovers_waiting > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The data/ of {{ $labels.cell }} was mounted over, unmounted or moved while it ran. Its log says what to do." }
+
       - alert: DiskFillsWithinThreeDays
         expr: predict_linear(cellmesh_disk_free_bytes[6h], 72 * 3600) < 0
         for: 1h

@@ -145,13 +145,21 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     let cell = Cell::start(options).await?;
     let mut stdin_ended = if stop_with_stdin { watch_stdin()? } else { oneshot::channel().1 };
     let mut tidying = tokio::time::interval(TIDY_PERIOD);
+    let mut found_own_data = std::pin::pin!(cell.found_own_data());
     let cause = loop {
         tokio::select! {
             _ = tidying.tick() => mimalloc::collect(false),
             _ = terminate.recv() => break "SIGTERM",
             _ = interrupt.recv() => break "SIGINT",
             _ = &mut stdin_ended, if stop_with_stdin => break "end of standard input",
-            flagged = cell.found_damage() => return flagged.and_then(|()| start_again()),
+            flagged = cell.found_damage() => {
+                report(cell.hand_over().await);
+                return flagged.and_then(|()| start_again("to get past that failure"));
+            }
+            () = &mut found_own_data => {
+                report(cell.stop().await);
+                return start_again("on the data that has appeared in data/");
+            }
             _ = hangup.recv() => match cell.reload_credentials() {
                 Ok(()) => tracing::info!("loaded the key and certificate again"),
                 Err(error) => tracing::error!(%error, "keeping the old key and certificate"),
@@ -162,9 +170,15 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     cell.stop().await
 }
 
+fn report(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::error!("{error:#}");
+    }
+}
+
 /// Replaces this process by a fresh one with the same id and arguments, so that no supervisor is needed.
-fn start_again() -> Result<()> {
-    tracing::error!("starting again to get past that failure");
+fn start_again(why: &str) -> Result<()> {
+    tracing::error!("starting again {why}");
     // Consent to the loss that was known does not cover this one.
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
     Err(process::Command::new(std::env::current_exe()?).args(arguments).env(STARTED_AGAIN, "1").exec())

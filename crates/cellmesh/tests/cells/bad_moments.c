@@ -31,9 +31,16 @@ static int fails(const char *call, int file) {
     return does_fail;
 }
 
+// The paths that a cell gives name its folders by their descriptors.
+static int lies_in(const char *path, const char *folder) {
+    char real[4096];
+    return realpath(path, real) && strstr(real, folder);
+}
+
 int link(const char *from, const char *to) {
-    is_ingesting = strstr(from, "/dock/") && strstr(to, "/store/");
-    return REAL(link)(from, to);
+    int result = REAL(link)(from, to), cause = errno;
+    is_ingesting = lies_in(from, "/dock/") && lies_in(to, "/store/");
+    return errno = cause, result;
 }
 
 ssize_t write(int file, const void *bytes, size_t length) {

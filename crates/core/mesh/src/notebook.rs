@@ -87,6 +87,12 @@ pub fn saved_map(replica: &Replica) -> Result<Option<Arc<Map>>, NotebookError> {
     Ok(Notebook::open(replica, DiskId(0), 0)?.map)
 }
 
+/// Whether this cell was the last to run on the replica, or none is known to have.
+pub fn may_be_data_of(cell: &CellId, replica: &Replica) -> Result<bool, NotebookError> {
+    let actors = read::<State>(replica, STATE)?.map(|state| state.actors).unwrap_or_default();
+    Ok(actors.is_empty() || actors.iter().any(|actor| actor.is_of(cell)))
+}
+
 /// The state and the map, and how much of them is on disk.
 pub(crate) struct Notebook {
     pub state: State,

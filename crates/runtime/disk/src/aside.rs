@@ -5,7 +5,7 @@ use std::io;
 use std::io::ErrorKind::{AlreadyExists, NotFound, PermissionDenied, Unsupported};
 use std::path::{Path, PathBuf};
 
-use cellmesh_durable::{sync, sync_name};
+use cellmesh_durable::{named, sync, sync_name};
 
 use crate::folder::ignore_missing;
 use crate::manifest::holds_rows;
@@ -63,7 +63,7 @@ impl AsFound {
             return ignore_missing(fs::remove_dir_all(&self.0));
         }
         let kept = self.0.with_file_name(AS_FOUND);
-        tracing::warn!(folder = %kept.display(), "the store's tables are kept here as they were found");
+        tracing::warn!(folder = %named(kept.display()), "the store's tables are kept here as they were found");
         make_way(&kept).and_then(|()| fs::rename(&self.0, &kept))
     }
 }

@@ -41,7 +41,7 @@ fn list(docked: &[Docked]) -> Files {
 /// Gives a closed store the tables back that a failed ingestion has deleted.
 pub(crate) fn put_back_tables(store: &Path, config: &StoreConfig) -> Result<(), StorageError> {
     let dock = config.dock(store);
-    if names_in(&dock.folder)?.is_empty() {
+    if names_in(dock.folder())?.is_empty() {
         return Ok(());
     }
     for table in manifest::tables(store, config).into_iter().flatten() {
@@ -138,7 +138,7 @@ impl RocksStore {
         }
         // Damage may bring an old marker back, which must not find new files under its numbers.
         self.dock.next_number.store(self.database().latest_sequence_number() << 20, Ordering::Relaxed);
-        Ok(ignore_missing(fs::remove_dir_all(&self.dock.folder))?)
+        Ok(ignore_missing(fs::remove_dir_all(self.dock.folder()))?)
     }
 }
 
@@ -194,7 +194,7 @@ mod tests {
             interrupt(folder.path(), ingested_count);
             let store = open(folder.path());
             assert_eq!((rows_in(&store), store.get(Table::Meta, MARKER).unwrap()), (ROWS.len(), None));
-            assert!(!store.dock.folder.exists());
+            assert!(!store.dock.folder().exists());
         }
     }
 

@@ -6,9 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use cellmesh_durable::{sync, sync_name};
+use cellmesh_durable::{Pinned, named, sync, sync_name};
 use cellmesh_replica::{Inflow, LogDevice, Lsn, Space, StorageError};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::aside::make_way;
 use crate::folder::ignore_missing;
@@ -34,7 +34,8 @@ const AMPLE_TIME: Duration = Duration::from_millis(100);
 
 /// A replica's log device.
 pub(crate) struct SegmentFiles {
-    folder: PathBuf,
+    name: PathBuf,
+    folder: RwLock<Pinned>,
     /// The segment that was last written.
     open: Mutex<Option<(u64, Writer)>>,
     /// The bytes and the syncs since a segment was last made or reused.
@@ -128,10 +129,10 @@ fn read_filling_bad_sectors(file: &File, filler: u8) -> io::Result<Vec<u8>> {
 impl SegmentFiles {
     /// Opens the log in this data folder, or makes an empty one.
     pub fn open(data_folder: &Path) -> Result<Self, StorageError> {
-        let folder = data_folder.join(FOLDER);
-        fs::create_dir_all(&folder)?;
+        let name = data_folder.join(FOLDER);
         Ok(Self {
-            folder,
+            folder: Pinned::make(&name)?.into(),
+            name,
             open: Mutex::default(),
             traffic: Mutex::default(),
             progress: Progress::open(data_folder)?,
@@ -139,8 +140,13 @@ impl SegmentFiles {
         })
     }
 
+    /// Whether its name has come to lead elsewhere.
+    pub fn is_displaced(&self) -> bool {
+        !self.folder.read().is_at(&self.name)
+    }
+
     fn path(&self, segment: u64) -> PathBuf {
-        self.folder.join(format!("{segment:012}.{EXTENSION}"))
+        self.folder.read().join(format!("{segment:012}.{EXTENSION}"))
     }
 
     fn with_writer(&self, segment: u64, work: impl FnOnce(&mut Writer) -> io::Result<()>) -> io::Result<()> {
@@ -163,14 +169,14 @@ impl SegmentFiles {
             }
         }
         writer.file.sync_data()?;
-        sync(&self.folder)
+        sync(&self.folder.read())
     }
 }
 
 impl LogDevice for SegmentFiles {
     fn list(&self) -> Result<Vec<(u64, usize)>, StorageError> {
         let mut segments = Vec::new();
-        for file in fs::read_dir(&self.folder)? {
+        for file in fs::read_dir(&**self.folder.read())? {
             let file = file?;
             let name = file.file_name();
             let stem = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
@@ -194,23 +200,23 @@ impl LogDevice for SegmentFiles {
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
         *self.traffic.lock() = (0, 0);
         fs::rename(self.path(segment), self.path(new_number))?;
-        sync(&self.folder).map_err(|error| StorageError::from(error).cutting_short())
+        sync(&self.folder.read()).map_err(|error| StorageError::from(error).cutting_short())
     }
 
     fn remove(&self, segment: u64) -> Result<(), StorageError> {
         // An earlier call may have found no room for its sync.
         ignore_missing(fs::remove_file(self.path(segment)))?;
-        Ok(sync(&self.folder)?)
+        Ok(sync(&self.folder.read())?)
     }
 
     fn set_all_aside(&self) -> Result<(), StorageError> {
-        let aside = self.folder.with_file_name(DAMAGED_FOLDER);
-        tracing::error!(folder = %aside.display(), "the log is damaged; what follows the damage is kept only here");
+        let aside = self.name.with_file_name(DAMAGED_FOLDER);
+        tracing::error!(folder = %named(aside.display()), "the log is damaged; what follows the damage is kept only here");
         *self.open.lock() = None;
         make_way(&aside)?;
-        fs::rename(&self.folder, aside)?;
-        fs::create_dir(&self.folder)?;
-        Ok(sync_name(&self.folder)?)
+        fs::rename(&self.name, aside)?;
+        *self.folder.write() = Pinned::make(&self.name)?;
+        Ok(sync_name(&self.name)?)
     }
 
     fn alignment_bytes(&self) -> usize {
@@ -238,13 +244,13 @@ impl LogDevice for SegmentFiles {
     fn space(&self) -> Option<Space> {
         let known = self.ample_space.lock().filter(|(at, _)| at.elapsed() < AMPLE_TIME);
         known.map(|(_, space)| space).or_else(|| {
-            let space = space_of(&self.folder).ok()?;
+            let space = space_of(&self.folder.read()).ok()?;
             *self.ample_space.lock() = (space.free_bytes >= AMPLE_BYTES).then(|| (Instant::now(), space));
             Some(space)
         })
     }
 
     fn has_room(&self, bytes: usize) -> bool {
-        has_room_for(&self.folder, bytes as u64)
+        has_room_for(&self.folder.read(), bytes as u64)
     }
 }

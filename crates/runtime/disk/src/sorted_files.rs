@@ -2,13 +2,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use cellmesh_durable::{sync, sync_name};
+use cellmesh_durable::{Pinned, sync, sync_name};
 use cellmesh_replica::{Change, SortedFiles, SortedWriter, StorageError, Table};
-use parking_lot::Mutex;
 use rocksdb::{LiveFile, Options, SstFileWriter};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,20 +20,24 @@ const SYNC_BYTES: usize = 2 << 20;
 
 /// Where the files wait. It lies beside the store, so that they outlast a salvage.
 pub(crate) struct Dock {
-    pub folder: PathBuf,
+    name: PathBuf,
     pub next_number: AtomicU64,
     options: [Options; Table::ALL.len()],
     file_bytes_max: usize,
-    is_made: Mutex<bool>,
+    made: OnceLock<Pinned>,
 }
 
 impl Dock {
-    pub fn new(folder: PathBuf, options: [Options; Table::ALL.len()], file_bytes_max: usize) -> Self {
-        Self { folder, next_number: 0.into(), options, file_bytes_max, is_made: false.into() }
+    pub fn new(name: PathBuf, options: [Options; Table::ALL.len()], file_bytes_max: usize) -> Self {
+        Self { name, next_number: 0.into(), options, file_bytes_max, made: OnceLock::new() }
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.made.get().map_or(&self.name, |made| made)
     }
 
     pub fn path(&self, number: u64) -> PathBuf {
-        self.folder.join(format!("{number}.sst"))
+        self.folder().join(format!("{number}.sst"))
     }
 
     /// The second name of a file, by which it is found from what the store's manifest says of it.
@@ -45,16 +48,16 @@ impl Dock {
     /// The file that became this table of the store, if it is still here.
     pub fn source_of(&self, table: &LiveFile) -> io::Result<Option<PathBuf>> {
         let mark = mark(&table.column_family_name, table.start_key.as_deref().unwrap_or_default());
-        let marked = names_in(&self.folder)?.into_iter().filter(|name| name.ends_with(&mark));
+        let marked = names_in(self.folder())?.into_iter().filter(|name| name.ends_with(&mark));
         let is_as_long = |path: &PathBuf| fs::metadata(path).is_ok_and(|file| file.len() == table.size as u64);
-        Ok(marked.map(|name| self.folder.join(name)).find(is_as_long))
+        Ok(marked.map(|name| self.folder().join(name)).find(is_as_long))
     }
 
     fn make(&self) -> Result<(), StorageError> {
-        let mut is_made = self.is_made.lock();
-        if !*is_made {
-            fs::create_dir_all(&self.folder).and_then(|()| sync_name(&self.folder))?;
-            *is_made = true;
+        if self.made.get().is_none() {
+            let made = Pinned::make(&self.name)?;
+            sync_name(&self.name)?;
+            self.made.get_or_init(|| made);
         }
         Ok(())
     }
@@ -153,7 +156,7 @@ impl SortedWriter for FileWriter {
     fn finish(mut self: Box<Self>) -> Result<SortedFiles, StorageError> {
         Table::ALL.into_iter().try_for_each(|table| self.end(table))?;
         if !self.files.is_empty() {
-            sync(&self.dock.folder)?;
+            sync(self.dock.folder())?;
         }
         Ok(SortedFiles(Box::new(self.files)))
     }

@@ -47,6 +47,7 @@ const PIECE_BYTES: u64 = 256 << 10;
 /// The spares of one store.
 pub(crate) struct Spares {
     store: PathBuf,
+    folder: PathBuf,
     /// For each file, the length that it had.
     lengths: BTreeMap<String, u64>,
     /// The files that have a parity.
@@ -64,15 +65,20 @@ type Wanted = BTreeMap<String, Worth>;
 
 impl Spares {
     pub fn of(store: &Path) -> io::Result<Self> {
+        Self::within(&store.join(SPARES), store)
+    }
+
+    /// The same, by another path to their folder.
+    pub fn within(folder: &Path, store: &Path) -> io::Result<Self> {
         let (mut lengths, mut parities) = (BTreeMap::new(), BTreeSet::new());
-        for name in names_in(&store.join(SPARES))? {
+        for name in names_in(folder)? {
             let Some((file, kind)) = name.split_once('@') else { continue };
             parities.extend((kind == PARITY).then(|| file.to_owned()));
             if let Ok(length) = kind.parse::<u64>() {
                 lengths.entry(file.to_owned()).and_modify(|other| *other = length.max(*other)).or_insert(length);
             }
         }
-        Ok(Self { store: store.to_owned(), lengths, parities })
+        Ok(Self { store: store.to_owned(), folder: folder.to_owned(), lengths, parities })
     }
 
     /// The files that have one.
@@ -87,7 +93,7 @@ impl Spares {
     }
 
     fn path(&self, file: &str, kind: impl std::fmt::Display) -> PathBuf {
-        self.store.join(SPARES).join(format!("{file}@{kind}"))
+        self.folder.join(format!("{file}@{kind}"))
     }
 
     /// Makes those that are due, the latest files first, and deletes the rest. Returns whether more are due.
@@ -152,15 +158,15 @@ impl Spares {
     fn forget_all_but(&mut self, wanted: &Wanted) -> io::Result<()> {
         self.lengths.retain(|file, _| wanted.contains_key(file));
         self.parities.retain(|file| wanted.contains_key(file));
-        let folder = self.store.join(SPARES);
+        let folder = &self.folder;
         let is_kept = |name: &String| match name.split_once('@') {
             Some((file, PARITY)) => self.parities.contains(file),
             Some((file, length)) => self.lengths.get(file).is_some_and(|kept| length.parse() == Ok(*kept)),
             None => false,
         };
-        let stale = Vec::from_iter(names_in(&folder)?.into_iter().filter(|name| !is_kept(name)));
+        let stale = Vec::from_iter(names_in(folder)?.into_iter().filter(|name| !is_kept(name)));
         stale.iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
-        if stale.is_empty() { Ok(()) } else { sync(&folder) }
+        if stale.is_empty() { Ok(()) } else { sync(folder) }
     }
 
     /// Returns the spare's size.
@@ -186,13 +192,13 @@ impl Spares {
     }
 
     fn save(&self, path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-        let folder = self.store.join(SPARES);
-        fs::create_dir_all(&folder)?;
+        let folder = &self.folder;
+        fs::create_dir_all(folder)?;
         let mut unfinished = File::create(folder.join(UNFINISHED))?;
         write(&mut unfinished)?;
         unfinished.sync_data()?;
         fs::rename(folder.join(UNFINISHED), path)?;
-        sync(&folder)
+        sync(folder)
     }
 
     /// Mends every file as far as its spare goes. If none needed it, the parities are tried, which reads their tables whole.

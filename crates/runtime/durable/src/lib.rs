@@ -1,6 +1,8 @@
-//! Makes files and their names outlive a loss of power.
+//! Makes files and their names outlive a loss of power, and keeps hold of the folders that they are in.
 //!
 //! Syncing a file saves its content. Its name is on disk only once the folder that lists it is synced.
+
+mod pinned;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -10,6 +12,8 @@ use std::path::Path;
 use rustix::fs::{StatVfsMountFlags, fstatvfs};
 use tempfile::NamedTempFile;
 use walkdir::WalkDir;
+
+pub use self::pinned::{Pinned, named};
 
 /// Saves a file's content, or the names in a folder.
 pub fn sync(path: &Path) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Key, Knowledge, Now, Position, RING, Spans, without};
 use cellmesh_disk::{Disk, SPARES, StoreConfig};
-use cellmesh_map::Stretch;
+use cellmesh_map::{Map, Stretch};
 use cellmesh_replica::{Access, Config};
 use cellmesh_resp::Reply;
 use cellmesh_session::stretch_of_pattern;
@@ -35,6 +35,17 @@ impl Archive {
         let unix_ms = cellmesh_mesh::corrected_time_ms(disk.replica(), unix_ms)?;
         let whole = cellmesh_mesh::whole_spans(disk.replica())?;
         Ok(Self { disk, now: Now { unix_ms, ..Now::default() }, whole })
+    }
+
+    /// Whether it is this cell's data, in the cluster of this map.
+    pub(crate) fn is_of(&self, cell: &CellId, map: Option<&Map>) -> Result<bool> {
+        let replica = self.disk.replica();
+        let is_of_cluster = cellmesh_mesh::saved_map(replica)?.zip(map).is_none_or(|(a, b)| a.cluster() == b.cluster());
+        Ok(is_of_cluster && cellmesh_mesh::may_be_data_of(cell, replica)?)
+    }
+
+    pub(crate) fn knowledge(&self) -> Knowledge {
+        self.disk.replica().latest(&RING).0
     }
 
     /// Fails if any of the data is damaged.

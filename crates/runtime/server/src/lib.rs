@@ -9,6 +9,7 @@ mod clients;
 mod clock;
 mod consensus;
 mod control;
+mod displaced;
 mod fill;
 mod forward;
 mod http;

@@ -28,6 +28,7 @@ pub(crate) struct CellHost {
     pub runtime: tokio::runtime::Handle,
     pub storage: Storage,
     pub data_path: PathBuf,
+    pub displacement: Arc<crate::displaced::Displacement>,
     pub clock: Clock,
     /// Whether every address in its copy of the cluster file is on loopback.
     pub is_file_on_loopback: bool,
@@ -44,7 +45,7 @@ impl CellHost {
         values.map(describe).collect()
     }
 
-    fn describe_disk(&self) -> [(&str, Value); 14] {
+    fn describe_disk(&self) -> [(&str, Value); 16] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -52,6 +53,8 @@ impl CellHost {
             ("writable", json!(health.is_ok())),
             ("disk", json!(health.map_or_else(|refusal| refusal.to_string(), |()| "ok".into()))),
             ("disk_free_bytes", json!(free_bytes)),
+            ("data_displaced", json!(self.displacement.is_seen())),
+            ("handovers_waiting", json!(self.displacement.handovers_waiting())),
             ("damaged_spans", json!(replica.damaged().len())),
             ("lost_key_count", json!(replica.lost_key_count())),
             ("lost_values", json!(self.lost_values())),

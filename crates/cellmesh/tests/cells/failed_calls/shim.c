@@ -30,6 +30,9 @@ static long append(const char *variable, const char *text) {
 // The call is on a name in this folder, or with no name on this file.
 static int fails(const char *call, int file, const char *name) {
     char link[64], path[2 * PATH_MAX] = "", line[2 * PATH_MAX];
+    // A pinned folder's path names its descriptor.
+    int length = 0;
+    if (name && sscanf(name, "/proc/self/fd/%d/%n", &file, &length) && length) name += length;
     sprintf(link, "/proc/self/fd/%d", file);
     if (!(name && *name == '/') && readlink(link, path, PATH_MAX - 1) < 0) return 0;
     if (name) strcat(strcat(path, *name == '/' ? "" : "/"), name);

@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 pub use protocol::{Channel, Report, Request};
 use tokio::runtime::Handle;
 
-use self::courier::{Intake, Passing};
+use self::courier::Passing;
+pub(crate) use self::courier::{Intake, State};
 use crate::{Clock, MeshHandle, Storage};
 
 /// Within `data/`, so that it is on the same file system and shares the files of the store by hard links.

@@ -49,6 +49,13 @@ const OF_CELL: &[Metric] = &[
     ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways, or waits for a link."),
     ("moving_slots", "moving_slots", Gauge, "Slots whose new home is filling, or whose old one is handing over."),
     ("writable", "writable", Gauge, "0 while the disk is full or has failed."),
+    ("data_displaced", "data_displaced", Gauge, "1 while the next start would open other data than the cell runs on."),
+    (
+        "handovers_waiting",
+        "handovers_waiting",
+        Gauge,
+        "Files with writes from another data folder that wait to be merged.",
+    ),
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
     ("lost_keys", "lost_key_count", Gauge, "Keys with a damaged value that no other cell has sent again yet."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),

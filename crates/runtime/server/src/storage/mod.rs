@@ -77,7 +77,7 @@ impl Storage {
             cleared_patience: Duration::from_secs(300),
         };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
-            .with_context(|| format!("cannot open the data in {}", folder.display()))?;
+            .with_context(|| format!("cannot open the data in {}", cellmesh_durable::named(folder.display())))?;
         compactions::make_way_for_clients();
         let replica = disk.replica().clone();
         if let keys @ 1.. = replica.lost_key_count() {
@@ -127,6 +127,11 @@ impl Storage {
     /// The cell's data.
     pub fn replica(&self) -> &Arc<Replica> {
         &self.0.replica
+    }
+
+    /// Whether the next start would find another store or log in the data folder.
+    pub(crate) fn is_displaced(&self) -> bool {
+        self.0.disk.is_displaced()
     }
 
     /// Waits until the log is on disk up to this place. After an error it is unknown whether it is.

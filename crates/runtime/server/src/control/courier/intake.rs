@@ -24,7 +24,7 @@ pub(super) struct Share {
 
 /// What became of a share.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Merged {
+pub(crate) struct Merged {
     /// How many were news.
     pub units: u64,
     /// What the cell does not keep.
@@ -54,11 +54,23 @@ impl Intake {
 
     /// Merges what this cell keeps of a share, and waits until that is on its disk.
     pub(super) fn merge(&self, share: &Share, record: &Record) -> Result<Merged> {
-        let ((map, granted), replica) = (self.grant(&share.field_cell)?, self.storage.replica());
-        let kept = &(&share.spans & &granted) & &replica.accepted();
-        let mut merged = Merged { units: 0, left_out: share.spans.iter().flat_map(|span| kept.gaps(span)).collect() };
+        let (map, granted) = self.grant(&share.field_cell)?;
         // The link to the writer then knows not to send these changes back.
         let source = cellmesh_sync::source_of(&share.writer);
+        self.merge_granted(&map, (&share.spans, &granted), source, record)
+    }
+
+    /// The same for some spans of a record, where its file counts.
+    pub(crate) fn merge_granted(
+        &self,
+        map: &Map,
+        (spans, granted): (&Spans, &Spans),
+        source: Source,
+        record: &Record,
+    ) -> Result<Merged> {
+        let replica = self.storage.replica();
+        let kept = &(spans & granted) & &replica.accepted();
+        let mut merged = Merged { units: 0, left_out: spans.iter().flat_map(|span| kept.gaps(span)).collect() };
         match record {
             Record::End | Record::Own(_) | Record::Vouchers(_) | Record::Settings(_) => {}
             Record::Receipts(receipts) => {

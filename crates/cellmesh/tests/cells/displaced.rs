@@ -1,0 +1,141 @@
+//! Folders that are mounted, renamed or relinked under a running cell.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{Cluster, Cut, ReplyExt};
+use serde_json::Value;
+use walkdir::WalkDir;
+
+use crate::data::run_when_ready;
+use crate::{PROGRAM, complaint_of, start};
+
+const SHIP: &str = "field-1";
+
+async fn status(cluster: &Cluster) -> Result<Value> {
+    cluster.connect(SHIP).await?.run("MESH STATUS").await?.json()
+}
+
+async fn wait_for_status(cluster: &Cluster, field: &str, value: Value) -> Result<()> {
+    let has_it = async || Ok(ensure!(status(cluster).await?[field] == value));
+    cluster.wait_for(&format!("{field} to be {value}"), has_it).await
+}
+
+fn content(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let files = WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    files.map(|file| Ok((file.path().strip_prefix(folder)?.to_owned(), fs::read(file.path())?))).collect()
+}
+
+/// A stopped ship whose data, with 1 unsent in `crates`, lies in the folder `volume` beside its own.
+async fn ship_with_a_volume() -> Result<(Cluster, PathBuf)> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(&cluster, SHIP, "INCRBY crates 1").await?;
+    cluster.stop(SHIP).await?;
+    let volume = cluster.folder("volume");
+    fs::rename(cluster.folder(SHIP).join("data"), &volume)?;
+    cluster.relay.heal();
+    Ok((cluster, volume))
+}
+
+/// The ship has started on an empty folder. It fills, goes dark, and adds 10.
+async fn write_in_the_wrong_folder(cluster: &Cluster) -> Result<()> {
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(cluster, SHIP, "INCRBY crates 10").await.map(drop)
+}
+
+async fn all_arrives(cluster: &Cluster, volume: &Path, sum: &str) -> Result<()> {
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET crates", sum).await?;
+    wait_for_status(cluster, "handovers_waiting", 0.into()).await?;
+    ensure!(!volume.join("store.damaged").exists() && !volume.join("log.damaged").exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_is_mounted_late_keeps_its_writes_and_gets_those_made_meanwhile() -> Result<()> {
+    let (cluster, volume) = ship_with_a_volume().await?;
+    // Namespaces of its own need no root.
+    let script =
+        r#"(until [ -e ../go ]; do sleep 0.1; kill -0 $$ || exit; done; mount --bind ../volume data) & exec "$@""#;
+    let mut command = Command::new("unshare");
+    command.args(["-rm", "sh", "-c", script, "sh", PROGRAM]).current_dir(cluster.folder(SHIP));
+    cluster.spawn_through(SHIP, command)?;
+    write_in_the_wrong_folder(&cluster).await?;
+    fs::write(cluster.folder("go"), "")?;
+    cluster.wait_for_reply(SHIP, "GET crates", "11").await?;
+    all_arrives(&cluster, &volume, "11").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_comes_with_the_whole_folder() -> Result<()> {
+    let (cluster, volume) = ship_with_a_volume().await?;
+    let (home, whole) = (cluster.folder(SHIP), cluster.folder("whole"));
+    ensure!(Command::new("cp").arg("-a").args([&home, &whole]).status()?.success());
+    symlink(&volume, whole.join("data"))?;
+    cluster.serve(SHIP).await?;
+    write_in_the_wrong_folder(&cluster).await?;
+    fs::rename(&home, cluster.folder("beneath"))?;
+    fs::rename(&whole, &home)?;
+    cluster.wait_for_reply(SHIP, "GET crates", "11").await?;
+    all_arrives(&cluster, &volume, "11").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_goes_on_in_a_folder_that_is_moved_and_hands_its_unsent_writes_to_the_next() -> Result<()> {
+    let run = async |moved: &str, is_copied: bool| {
+        let cluster = start(1, 1).await?;
+        cluster.relay.isolate(SHIP, Cut::Reset);
+        run_when_ready(&cluster, SHIP, "INCRBY crates 1").await?;
+        let (name, aside) = (cluster.folder(SHIP).join(moved), cluster.folder("aside"));
+        cluster.pause(SHIP)?;
+        fs::rename(&name, &aside)?;
+        match is_copied {
+            true => ensure!(Command::new("cp").arg("-a").args([&aside, &name]).status()?.success()),
+            false => fs::create_dir(&name)?,
+        }
+        let untouched = content(&name)?;
+        cluster.resume(SHIP)?;
+        wait_for_status(&cluster, "data_displaced", true.into()).await?;
+        assert_eq!(cluster.run(SHIP, "INCRBY crates 10").await?, "11");
+        ensure!(cluster.stop(SHIP).await?.success());
+        let mut after = content(&name)?;
+        after.retain(|file, _| file.extension().is_none_or(|it| it != "handover"));
+        ensure!(after == untouched, "the cell has changed a folder that it did not open");
+        cluster.serve(SHIP).await?;
+        cluster.relay.heal();
+        cluster.wait_for_reply_everywhere("GET crates", "11").await?;
+        wait_for_status(&cluster, "handovers_waiting", 0.into()).await
+    };
+    for (moved, is_copied) in [("data", false), ("data", true), ("data/log", true), ("data/store", true)] {
+        run(moved, is_copied).await.with_context(|| format!("{moved}, copied: {is_copied}"))?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_data_of_another_cell_is_left_alone_and_a_stop_says_where_unsent_writes_are() -> Result<()> {
+    let cluster = start(1, 2).await?;
+    cluster.stop("field-2").await?;
+    cluster.stop(SHIP).await?;
+    cluster.serve(SHIP).await?;
+    write_in_the_wrong_folder(&cluster).await?;
+    let (data, foreign) = (cluster.folder(SHIP).join("data"), cluster.folder("field-2").join("data"));
+    let untouched = content(&foreign)?;
+    fs::rename(&data, cluster.folder("aside"))?;
+    symlink(&foreign, &data)?;
+    let has_looked = async || Ok(ensure!(cluster.log(SHIP)?.contains("another cell or cluster")));
+    cluster.wait_for("the ship to look at it", has_looked).await?;
+    assert_eq!(cluster.run(SHIP, "INCRBY crates 1").await?, "11");
+    assert!(!cluster.stop(SHIP).await?.success());
+    assert!(cluster.log(SHIP)?.contains(&format!("opened as {}", cluster.folder("aside").display())));
+    assert!(content(&foreign)? == untouched);
+    let complaint = complaint_of(&["serve", "--dir", &cluster.folder(SHIP).to_string_lossy()]).await?;
+    assert!(complaint.contains("has the data of another cell"), "{complaint}");
+    Ok(())
+}

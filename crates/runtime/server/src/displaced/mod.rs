@@ -1,0 +1,193 @@
+//! What a cell does when `data/` comes to name another folder than the one that it runs on, as after a late mount.
+//!
+//! It goes on in the folder that it has opened. The next start will open the other one, so as it ends it leaves a
+//! [handover] there. If that one is its own data, which it had only missed at its start, it starts again at once.
+
+mod handover;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_crdt::{CellId, RING};
+use cellmesh_durable::{Pinned, named};
+use cellmesh_settings::CellFolder;
+use tokio::task::spawn_blocking;
+use walkdir::WalkDir;
+
+use self::handover::Handovers;
+use crate::control::Intake;
+use crate::{Archive, Syncer, unsent};
+
+/// Nothing that is saved depends on how soon a change is seen.
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// A handover that cannot be merged yet is tried again after twice the last pause, up to this.
+const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+
+pub(crate) struct Displacement {
+    folder: CellFolder,
+    cell: CellId,
+    handovers: Handovers,
+    intake: Intake,
+    syncer: Syncer,
+    started: SystemTime,
+    is_seen: AtomicBool,
+    handovers_waiting: AtomicUsize,
+}
+
+impl Displacement {
+    /// Merges the handovers that the data folder has. Those that must wait for a link are merged later.
+    pub async fn start(
+        folder: &CellFolder,
+        cell: &CellId,
+        started: SystemTime,
+        intake: Intake,
+        syncer: &Syncer,
+    ) -> Result<Arc<Self>> {
+        let this = Arc::new(Self {
+            handovers: Handovers { cell: cell.clone(), key: folder.secret()?, intake: intake.clone() },
+            folder: folder.clone(),
+            cell: cell.clone(),
+            intake,
+            syncer: syncer.clone(),
+            started,
+            is_seen: false.into(),
+            handovers_waiting: 0.into(),
+        });
+        if this.clone().merge_handovers().await? > 0 {
+            let this = this.clone();
+            tokio::spawn(async move {
+                let mut gap = LOOK_GAP / 4;
+                while this.clone().merge_handovers().await.is_ok_and(|waiting| waiting > 0) {
+                    let (mut view, linked) = (this.intake.view.clone(), this.intake.view.borrow().linked.clone());
+                    let relinked = async { view.wait_for(|view| view.linked != linked).await.map(drop) };
+                    tokio::time::sleep(LOOK_GAP / 4).await;
+                    let has_relinked = tokio::time::timeout(gap, relinked).await.is_ok();
+                    gap = if has_relinked { LOOK_GAP / 4 } else { RETRY_GAP_MAX.min(2 * gap) };
+                }
+            });
+        }
+        Ok(this)
+    }
+
+    /// Returns how many are left.
+    async fn merge_handovers(self: Arc<Self>) -> Result<usize> {
+        let merge = move || {
+            let waiting = self.handovers.merge_all(&self.folder.data_path())?;
+            self.handovers_waiting.store(waiting, Ordering::Relaxed);
+            Ok(waiting)
+        };
+        spawn_blocking(merge).await?
+    }
+
+    /// Whether the next start would open other data, as of the last look.
+    pub fn is_seen(&self) -> bool {
+        self.is_seen.load(Ordering::Relaxed)
+    }
+
+    pub fn handovers_waiting(&self) -> usize {
+        self.handovers_waiting.load(Ordering::Relaxed)
+    }
+
+    fn is_displaced(&self) -> bool {
+        self.folder.is_data_displaced() || self.intake.storage.is_displaced()
+    }
+
+    /// Waits until `data/` names data of this cell that it had missed at its start, and that can take a handover.
+    pub async fn found_own_data(self: Arc<Self>) {
+        let mut judged = None;
+        loop {
+            tokio::time::sleep(LOOK_GAP).await;
+            let this = self.clone();
+            match spawn_blocking(move || (this.look(&mut judged), judged)).await {
+                Ok((true, _)) => return,
+                looked => judged = looked.ok().and_then(|(_, judged)| judged),
+            }
+        }
+    }
+
+    /// `judged` is the identity of the last folder that was found wanting. A pin would keep it from being unmounted.
+    fn look(&self, judged: &mut Option<(u64, u64)>) -> bool {
+        let is_displaced = self.is_displaced();
+        if !self.is_seen.swap(is_displaced, Ordering::Relaxed) && is_displaced {
+            tracing::error!(
+                opened = named(self.folder.data_path().display()),
+                "data/ or a folder in it is no longer the one that this cell has opened; it goes on in the one that it opened"
+            );
+        }
+        let found = self.folder.next_data_path().metadata().ok().map(|about| (about.dev(), about.ino()));
+        if !self.folder.is_data_displaced() || std::mem::replace(judged, found) == found {
+            return false;
+        }
+        // A folder that is still being copied, or that another process uses, must be left alone.
+        let judge = || {
+            let next = Pinned::open(&self.folder.next_data_path())?;
+            ensure!(has_store(&next), "it has no store");
+            ensure!(is_unchanged_since(&next, self.started), "its files are newer than this cell's start");
+            self.hand_over_to(&next, true)
+        };
+        let not_taken = |error: &_| tracing::warn!(cause = format!("{error:#}"), "not starting again on the new data/");
+        judge().inspect_err(not_taken).is_ok()
+    }
+
+    /// Leaves the saved writes that the next start would lack where it will find them. It blocks, and follows the last reply.
+    pub fn hand_over(&self) -> Result<()> {
+        if !self.is_displaced() {
+            return Ok(());
+        }
+        let next = Pinned::open(&self.folder.next_data_path());
+        let handed = next.map_err(anyhow::Error::from).and_then(|next| self.hand_over_to(&next, false));
+        if handed.is_err() && self.confirmed()?.covers_all(&self.intake.storage.replica().latest(&RING).0) {
+            return Ok(());
+        }
+        handed.with_context(|| {
+            format!(
+                "writes that no other cell has are only in the folder that was opened as {}, which the next start will not open; \
+                 make that data/ again",
+                named(self.folder.data_path().display())
+            )
+        })
+    }
+
+    /// What other cells have on their disks.
+    fn confirmed(&self) -> Result<cellmesh_crdt::Knowledge> {
+        let mut confirmed = unsent::copied(self.intake.storage.replica())?.unwrap_or_default();
+        confirmed.join(&self.syncer.confirmed_by_core());
+        Ok(confirmed)
+    }
+
+    /// A folder that has no sound store will be refilled, so it needs only what no other cell has.
+    fn hand_over_to(&self, next: &Pinned, must_be_sound: bool) -> Result<()> {
+        let scratch = tempfile::tempdir()?;
+        let found = self.folder.is_data_displaced() && has_store(next);
+        let archive = match found.then(|| Archive::open(next, scratch.path(), 0)).transpose() {
+            Err(error) if must_be_sound => return Err(error),
+            opened => opened.unwrap_or_default(),
+        };
+        let theirs = match archive {
+            Some(archive) => {
+                let own_map = self.intake.view.borrow().map.clone();
+                ensure!(archive.is_of(&self.cell, own_map.as_deref())?, "it has the data of another cell or cluster");
+                archive.knowledge()
+            }
+            None => self.confirmed()?,
+        };
+        self.handovers.write(next, &theirs)?;
+        if self.handovers_waiting() == 0 { Ok(()) } else { Handovers::pass_on(&self.folder.data_path(), next) }
+    }
+}
+
+fn has_store(data: &Path) -> bool {
+    data.join("store").read_dir().is_ok_and(|mut files| files.next().is_some())
+}
+
+/// It goes by the change times of files, which no copy can keep.
+fn is_unchanged_since(folder: &Path, time: SystemTime) -> bool {
+    let is_older = |about: std::fs::Metadata| {
+        about.is_dir() || UNIX_EPOCH + Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32) < time
+    };
+    WalkDir::new(folder).min_depth(1).into_iter().all(|entry| entry.and_then(|entry| entry.metadata()).is_ok_and(is_older))
+}

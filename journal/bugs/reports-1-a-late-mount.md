@@ -1,0 +1,30 @@
+# A volume that is mounted after the start is overwritten
+
+**Problem.** A ship started three seconds before its volume was mounted on `data/`. It opened the empty folder beneath, and went on making and deleting files by path,
+and so inside the real store. Of 1,000 unsent writes there, 0 arrived.
+
+**Two things must hold:** no file is changed in a folder that the cell did not open, and what it saved in the wrong folder is not left there untold.
+
+| option | verdict |
+| --- | --- |
+| Name `data/` in the unit | Done, but it covers no link, no container and no hand. |
+| Stop when the path's inode changes | A look comes too late: one flush in between overwrites a table. |
+| `chdir` to `data/` | It pins one folder, and RocksDB would still follow a mount on `store/`. |
+| A mount namespace, or `open_tree` | Needs a privilege, and does nothing about renames. |
+| **Paths through `/proc/self/fd/N`** | Chosen. RocksDB takes only paths. The cell's folder, `data/`, `log/`, `store/`, `spares/` and `dock/` are each pinned. |
+
+`..` from such a path does cross a later mount, so no path is built that way. Messages would name descriptors, so `named` turns them back.
+
+**The writes made meanwhile.** Staying on the wrong folder until they are sent fails in the dark: they pile up, and the next boot hides them beneath the mount.
+Both folders are replicas of one cell, so the courier's records merge one into the other. The cell reads the other folder as it reads a backup, which changes nothing there,
+and leaves a file with the difference. A file survives a crash between the two runs, and can wait for a refill, which a descriptor that is passed on could not.
+
+**Starting again by itself** is safe only if nobody is still filling that folder: `mv data old; cp -a old data` looks like a late mount half way. No copy can keep a change time,
+so the cell goes on only to files that are all older than its start. In doubt it stays, which loses nothing. A wrong guess: the walk first counted its own root, the link in `/proc`, which is always new.
+
+**Found on the way:** a cell started on another cell's data without a word. It now refuses.
+
+**Left.** A cell that is killed while it is displaced leaves no handover. The writes stay in the old folder, and the core lists that disk as lost.
+A handover has the receipts of tokens but not their saved replies, so a repeat gets `UNCERTAIN`, as after a new disk.
+
+Tests: `cells/displaced.rs`.
