@@ -181,8 +181,9 @@ fn start_again(why: &str) -> Result<()> {
     tracing::error!("starting again {why}");
     // Consent to the loss that was known does not cover this one.
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
-    Err(process::Command::new(std::env::current_exe()?).args(arguments).env(STARTED_AGAIN, "1").exec())
-        .context("cannot start again")
+    // An upgrade may have replaced the program's file.
+    let program = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    Err(process::Command::new(program).args(arguments).env(STARTED_AGAIN, "1").exec()).context("cannot start again")
 }
 
 fn start_logging(arguments: &Arguments) {

@@ -163,3 +163,65 @@ async fn a_retired_cell_says_so_in_the_dark_and_after_a_restart_until_it_is_admi
     cluster.serve("field-1").await?;
     is_retired(false).await
 }
+
+async fn row_of(cluster: &Cluster, asked: &str, name: &str) -> Result<Option<Value>> {
+    Ok(fleet(cluster, asked).await?.into_iter().find(|row| row["name"] == name))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.add_to_file(vec![CellPlan::field("laptop", ["{east}"]), CellPlan::core("spare")]).await?;
+    cluster.run("core-1", "SET {east}patient cholera").await?;
+    let mut operator = cluster.connect("field-1").await?;
+    for refused in ["MESH RETIRE laptop", "MESH RETIRE {east} FORCE"] {
+        assert!(operator.call(refused).await.is_err());
+    }
+    for cell in ["laptop", "spare"] {
+        assert_eq!(
+            cluster.run("field-1", format!("MESH RETIRE {cell} FORCE")).await?,
+            "OK no cell of that name has joined"
+        );
+    }
+    cluster.kill("core-1").await?;
+    cluster.serve("core-1").await?;
+    for cell in ["laptop", "spare"] {
+        cluster.serve(cell).await?;
+        let is_refused = async || Ok(ensure!(cluster.log(cell)?.contains(&format!("{cell} is retired"))));
+        cluster.wait_for("its refusal", is_refused).await?;
+        assert!(cluster.connect(cell).await?.call("GET {east}patient").await.is_err());
+        assert_eq!(row_of(&cluster, "core-1", cell).await?.context("it is not listed")?["state"], "retired");
+        cluster.kill(cell).await?;
+        cluster.change_map("core-1", format!("MESH ADMIT {cell}")).await?;
+        assert_eq!(row_of(&cluster, "core-1", cell).await?, None);
+        cluster.serve(cell).await?;
+        cluster.wait_for_reply(cell, "GET {east}patient", "cholera").await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("laptop", Cut::Reset);
+    assert_eq!(cluster.run("laptop", "GET {east}patient").await?, "cholera");
+    let status: Value = cluster.connect("core-1").await?.run("MESH STATUS").await?.json()?;
+    assert_eq!(status["lost_disks"], json!([]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_is_cut_off_shows_its_unsent_writes_in_its_own_row() -> Result<()> {
+    let cluster = start(2, 1).await?;
+    for (cell, state) in [("field-1", "dark"), ("core-2", "merging")] {
+        cluster.relay.isolate(cell, Cut::Reset);
+        let crates = Crates { count: 20, size_bytes: 5000 };
+        crates.write(&cluster, cell).await?;
+        let agrees = async |is_unsent: bool| {
+            let status: Value = cluster.connect(cell).await?.run("MESH STATUS").await?.json()?;
+            let row = row_of(&cluster, cell, cell).await?.context("it has no row")?;
+            ensure!(row["backlog_bytes"] == status["backlog_bytes"] && row["unsent_writes"] == is_unsent, "{row}");
+            ensure!((row["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4)) == is_unsent, "{row}");
+            Ok(ensure!(row["state"] == if is_unsent { state } else { "linked" }, "{row}"))
+        };
+        cluster.wait_for("the row to show the writes", || agrees(true)).await?;
+        cluster.relay.heal();
+        cluster.wait_for("the row to show none", || agrees(false)).await?;
+    }
+    Ok(())
+}

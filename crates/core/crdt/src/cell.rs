@@ -21,6 +21,17 @@ pub struct CellId {
 }
 
 impl CellId {
+    /// The most bytes in the name of a provisioned cell.
+    pub const LENGTH_MAX: usize = 63;
+
+    /// Whether a cell can be provisioned under this name.
+    pub fn is_well_formed(&self) -> bool {
+        let name = self.as_str();
+        name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && name.len() <= Self::LENGTH_MAX
+            && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
+    }
+
     /// The name as text.
     pub fn as_str(&self) -> &str {
         self.long.as_deref().map(String::as_str).unwrap_or_else(|| {

@@ -25,6 +25,7 @@ mod settings;
 mod slots;
 mod stretch;
 mod tokens;
+mod unjoined;
 
 pub use awaited::Awaited;
 pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Room, Step};

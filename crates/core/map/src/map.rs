@@ -162,13 +162,13 @@ impl Map {
     }
 
     /// Every cell in order of name, retired ones too.
-    pub fn cells(&self) -> impl ExactSizeIterator<Item = &Cell> {
-        self.cells.values().map(Arc::as_ref)
+    pub fn cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.values().map(Arc::as_ref).filter(|cell| !self.hides(cell))
     }
 
     /// The cell with this name.
     pub fn cell(&self, name: &CellId) -> Option<&Cell> {
-        self.cells.get(name).map(Arc::as_ref)
+        self.cells.get(name).map(Arc::as_ref).filter(|cell| !self.hides(cell))
     }
 
     /// Whether either cell lists the other as a neighbour.

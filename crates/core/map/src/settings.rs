@@ -197,6 +197,10 @@ impl Map {
         Settings(Arc::new(entries.collect()))
     }
 
+    pub(crate) fn finished_protocol(&self) -> Option<u8> {
+        self.policy.settings.get(FINISHED_PROTOCOL)?.1.value.as_ref()?.first().copied()
+    }
+
     /// Makes it the first map of a new cluster, which has no upgrade to finish.
     #[must_use]
     pub fn finished(mut self) -> Self {

@@ -21,14 +21,18 @@ fn is_of_retirement(token: u64) -> bool {
 impl Map {
     /// An operator's change as it is proposed: to take effect at most once, under a token made of these random bits.
     pub fn with_token(&self, change: Change, random: u64) -> Change {
-        let retires = match &change {
+        let token = if self.would_retire(&change) { random | (RETIREMENT_PREFIX << PREFIX_SHIFT) } else { random };
+        Change::Once { token, change: Box::new(change) }
+    }
+
+    fn would_retire(&self, change: &Change) -> bool {
+        match change {
             Change::Retire(cell) | Change::RetireByForce(cell) | Change::RetireAmong(cell, _) => {
                 self.cell(cell).is_none_or(|cell| !cell.is_retired())
             }
+            Change::Each(changes) => changes.iter().any(|change| self.would_retire(change)),
             _ => false,
-        };
-        let token = if retires { random | (RETIREMENT_PREFIX << PREFIX_SHIFT) } else { random };
-        Change::Once { token, change: Box::new(change) }
+        }
     }
 
     pub(crate) fn has_token(&self, token: u64) -> bool {

@@ -27,6 +27,11 @@ pub trait Host: Send + Sync {
         Arc::default()
     }
 
+    /// The same for people, with what only this cell knows of itself.
+    fn fleet_as_shown(&self) -> Arc<Fleet> {
+        self.fleet()
+    }
+
     /// Says that an operator gave a hold in these words, so that `MESH FLEET` can name it.
     fn note_hold(&self, _what: &str) {}
 

@@ -293,6 +293,11 @@ impl Service {
         kinds
     }
 
+    /// What `MESH FLEET` goes by.
+    pub fn fleet(&self) -> Arc<cellmesh_mesh::Fleet> {
+        self.executor.host.fleet_as_shown()
+    }
+
     /// How often its clients have got each kind of error, by its first word.
     pub fn errors(&self) -> std::collections::BTreeMap<String, u64> {
         self.errors.all()

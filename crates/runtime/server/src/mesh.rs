@@ -308,7 +308,7 @@ impl MeshHandle {
 }
 
 fn rest_max(view: &View) -> Duration {
-    if view.map.as_ref().is_some_and(|map| map.cells().len() > MANY_CELLS) { REST_MAX } else { Duration::ZERO }
+    if view.map.as_ref().is_some_and(|map| map.cells().count() > MANY_CELLS) { REST_MAX } else { Duration::ZERO }
 }
 
 fn log_lost_disks(earlier: &Arc<LostDisks>, later: &Arc<LostDisks>) {
@@ -674,7 +674,7 @@ impl Driver {
     fn adopt(&self, map: &Arc<Map>) {
         tracing::debug!(version = map.version(), "heard a map");
         self.known.send_replace(Some(map.clone()));
-        self.storage.replica().keep_history(map.cells().len() > 1);
+        self.storage.replica().keep_history(map.cells().count() > 1);
         self.syncer.adopt(map);
         for cell in map.cells() {
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));

@@ -45,6 +45,11 @@ impl CellHost {
         values.map(describe).collect()
     }
 
+    fn backlog_bytes<'a>(&self, syncs: impl Iterator<Item = &'a Status>) -> u64 {
+        let of_links = syncs.map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
+        of_links.sum::<u64>() + self.unsent.bytes() + self.filler.fills().bytes_left()
+    }
+
     fn describe_disk(&self) -> [(&str, Value); 16] {
         let replica = self.storage.replica();
         let health = replica.health();
@@ -88,6 +93,28 @@ impl Host for CellHost {
         self.mesh.fleet()
     }
 
+    fn fleet_as_shown(&self) -> Arc<Fleet> {
+        let (mut fleet, view) = (self.mesh.fleet(), self.mesh.view().borrow().clone());
+        let Some(map) = &view.map else { return fleet };
+        let is_core = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.is_core());
+        let Some(own) = Arc::make_mut(&mut fleet).cells.get_mut(&view.cell) else { return fleet };
+        // The board has only what links tell, and no link tells of writes in the dark.
+        let unlinked_bytes = self.unsent.bytes();
+        own.has_unsent_writes |= unlinked_bytes > 0;
+        own.is_merging |= unlinked_bytes > 0;
+        if is_core(&view.cell) {
+            own.backlog_bytes += unlinked_bytes;
+            return fleet;
+        }
+        let syncs = self.syncer.status();
+        own.backlog_bytes = self.backlog_bytes(syncs.values());
+        own.has_unsent_writes |= syncs.iter().any(|(cell, sync)| is_core(cell) && sync.outgoing.bytes > 0);
+        if !view.linked.iter().any(is_core) && (view.linked.is_empty() || !self.mesh.is_attached()) {
+            (own.is_linked, own.heard_ms) = (false, Some(self.clock.now().unix_ms));
+        }
+        fleet
+    }
+
     fn note_hold(&self, what: &str) {
         self.mesh.note_hold(what);
     }
@@ -123,8 +150,7 @@ impl Host for CellHost {
         let caught_up = self.mesh.is_attached() && !view.is_retired && syncs.values().all(|sync| sync.caught_up);
         // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
         (caught_up && !is_level).then(|| self.syncer.hurry());
-        let of_links = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
-        let backlog_bytes = of_links.sum::<u64>() + self.unsent.bytes() + self.filler.fills().bytes_left();
+        let backlog_bytes = self.backlog_bytes(syncs.values());
         let map = &view.map;
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());

@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::Stretch;
 
 use crate::{Address, CellEntry, CellSettings, ClusterFile, Rate, UserEntry};
-
-const NAME_LENGTH_MAX: usize = 63;
 
 /// Returns the first broken rule, in words for the operator.
 pub(crate) fn cluster_file(cluster: &ClusterFile) -> Result<(), String> {
@@ -57,13 +55,10 @@ fn common(cluster: &ClusterFile, has_password: bool) -> Result<(), String> {
 }
 
 fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<(), String> {
-    let name = cell.name.as_str();
-    let well_formed = name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.len() <= NAME_LENGTH_MAX
-        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
-    if !well_formed {
+    if !cell.name.is_well_formed() {
         return Err(format!(
-            "a name is 1 to {NAME_LENGTH_MAX} letters, digits, `-`, `_` or `.`, and starts with a letter or digit"
+            "a name is 1 to {} letters, digits, `-`, `_` or `.`, and starts with a letter or digit",
+            CellId::LENGTH_MAX
         ));
     }
     if cell.tier == Tier::Core {

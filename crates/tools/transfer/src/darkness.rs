@@ -34,19 +34,21 @@ impl Darkness {
     /// Returns how many other cells are in reach, if the cell can tell.
     pub fn look(&mut self, connection: &mut dyn Connection) -> Result<Option<usize>> {
         let fleet = ask_mesh(connection, "FLEET ALL")?;
-        let is_in_reach = |cell: &&Value| !is_unlinked(cell) && cell["state"] != "retired";
+        let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
+        let is_other = |cell: &Value| cell["name"] != status["name"] && cell["state"] != "retired";
+        let is_in_reach =
+            |cell: &&Value| (!is_unlinked(cell) && cell["state"] != "retired") || cell["name"] == status["name"];
         let cells = fleet.as_ref().ok().and_then(Value::as_array);
         let others = cells.map(|cells| cells.iter().filter(is_in_reach).count().saturating_sub(1));
         let is_level =
             |cell: &&Value| cell["state"] == "linked" || (cell["state"] == "draining" && cell["backlog_bytes"] == 0);
         let behind = cells.into_iter().flatten().filter(|cell| !is_level(cell) && cell["state"] != "retired");
+        let behind = behind.filter(|cell| is_other(cell) || !is_unlinked(cell));
         self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
-        let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
         // At its own quota it lacks the writes of all others, and has its own.
         let is_held_back = |cell: &Value| status["at_quota"] == true || cell["at_limit"].is_string();
-        let is_other = |cell: &Value| cell["name"] != status["name"] && cell["state"] != "retired";
         match fleet {
-            Ok(fleet) => self.add(&fleet, "name", |cell| is_unlinked(cell) || (is_other(cell) && is_held_back(cell))),
+            Ok(fleet) => self.add(&fleet, "name", |cell| is_other(cell) && (is_unlinked(cell) || is_held_back(cell))),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
         if status["attached"] == false {

@@ -47,7 +47,7 @@ impl Load {
         for (position, heat) in &self.heat {
             map.slot_at(*position).homes.iter().for_each(|home| *loads.entry(home).or_default() += heat);
         }
-        f64::from(*loads.values().max().unwrap()) * map.cells().len() as f64 / f64::from(loads.values().sum::<u32>())
+        f64::from(*loads.values().max().unwrap()) * map.cells().count() as f64 / f64::from(loads.values().sum::<u32>())
     }
 
     fn balance(&self, map: &mut Map) -> Vec<Step> {

@@ -7,6 +7,7 @@ mod changes;
 mod diffs;
 mod forgetting;
 mod recall;
+mod unjoined;
 
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, Status, first_voters};

@@ -497,7 +497,7 @@ impl Roster {
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
         self.outbox.extend(self.memories.look(&self.board, &self.linked, around));
         if self.board.has_lasting_news() {
-            let cell_count = if around.own.is_core() { around.map.cells().len() as u32 } else { 0 };
+            let cell_count = if around.own.is_core() { around.map.cells().count() as u32 } else { 0 };
             self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);
         }
         if around.now.uptime >= self.save_at {

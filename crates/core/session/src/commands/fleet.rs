@@ -41,7 +41,7 @@ pub(super) async fn all_cells(port: Port, map: Arc<Map>) -> Result<Ending, Failu
     {
         return Ok(Reply::bulk(cells).into());
     }
-    let mut fleet = Fleet::clone(&executor.host.fleet());
+    let mut fleet = Fleet::clone(&executor.host.fleet_as_shown());
     map.cells().for_each(|cell| _ = fleet.cells.entry(cell.name().clone()).or_default());
     Ok(Reply::bulk(cells(&map, &fleet, port.now()).to_string()).into())
 }

@@ -13,7 +13,6 @@ use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
 use super::{acl, changes, error, fleet, keyword, once, quoted, transaction, voters};
-use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::settings::{Edit, check_field_cell, require_protocol};
@@ -56,7 +55,9 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("help", []) => Reply::Array(HELP.lines().map(Reply::status).collect()),
         ("status", []) => as_json(session.service.status()),
         ("slots", []) => as_json(fleet::slots(&*current_map(session)?, &session.service.executor.host.fleet())),
-        ("fleet", []) => as_json(fleet::cells(&*current_map(session)?, &session.service.executor.host.fleet(), now)),
+        ("fleet", []) => {
+            as_json(fleet::cells(&*current_map(session)?, &session.service.executor.host.fleet_as_shown(), now))
+        }
         ("fleet", [word]) if keyword(word) == "all" => {
             let map = current_map(session)?;
             return Ok(session.task(|port| fleet::all_cells(port, map)));
@@ -263,7 +264,7 @@ async fn change_map(port: &Port, map: Arc<Map>, command: MapCommand, mut args: V
         executor.host.note_hold(&String::from_utf8_lossy(what));
     }
     if !executor.is_field() {
-        return Ok(propose(executor.host.clone(), change).await.into());
+        return Ok(super::propose(executor.clone(), change).await.into());
     }
     // The core checks the client's password itself, so a field cell's certificate alone changes nothing.
     let core = fleet::core_cell_in_reach(port, &map)?;
@@ -284,10 +285,6 @@ async fn median(port: &Port, map: &Map, slot: SlotId, stretch: Stretch) -> Optio
         }
     }
     None
-}
-
-pub(crate) async fn propose(host: Arc<dyn Host>, change: Change) -> Reply {
-    host.propose(change).await.map_or_else(|error| Reply::error(refusal_of(&error)), |()| Reply::OK)
 }
 
 /// The text of the error reply.

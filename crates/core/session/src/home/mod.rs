@@ -557,8 +557,8 @@ impl Home {
     }
 
     fn propose(&mut self, number: u64, change: Change) -> Result<(), Stop> {
-        let host = self.service.executor.host.clone();
-        self.answer_later(number, || Ok(Box::pin(propose(host, change))))
+        let executor = self.service.executor.clone();
+        self.answer_later(number, || Ok(Box::pin(propose(executor, change))))
     }
 
     fn answer_later(

@@ -189,5 +189,8 @@ fn is_unchanged_since(folder: &Path, time: SystemTime) -> bool {
     let is_older = |about: std::fs::Metadata| {
         about.is_dir() || UNIX_EPOCH + Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32) < time
     };
-    WalkDir::new(folder).min_depth(1).into_iter().all(|entry| entry.and_then(|entry| entry.metadata()).is_ok_and(is_older))
+    WalkDir::new(folder)
+        .min_depth(1)
+        .into_iter()
+        .all(|entry| entry.and_then(|entry| entry.metadata()).is_ok_and(is_older))
 }

@@ -117,7 +117,7 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) 
         json!({"disks": disks, "count": times.len(), "latest_ms": times.into_iter().flatten().max().unwrap_or(0)});
     // A field cell knows only a few cells, and takes them for dark whenever it is.
     let map = site.view.borrow().map.clone().filter(|_| status["tier"] == "core");
-    let rows = map.as_ref().map(|map| site.fleet.borrow().rows(map, site.clock.now().unix_ms)).unwrap_or_default();
+    let rows = map.as_ref().map(|map| site.service.fleet().rows(map, site.clock.now().unix_ms)).unwrap_or_default();
     let fleet = rows.iter().map(|row| json!(row)).filter(|row| row["state"] != "retired").map(with_flags).collect();
     let mut registry = Registry::with_prefix("cellmesh");
     let (errors, latencies) = (site.service.errors(), site.service.latencies());

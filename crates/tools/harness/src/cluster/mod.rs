@@ -94,7 +94,8 @@ impl Cluster {
         self.serve(&cell.name).await
     }
 
-    async fn add_to_file(&self, cells: Vec<CellPlan>) -> Result<()> {
+    /// Provisions more cells, and starts none.
+    pub async fn add_to_file(&self, cells: Vec<CellPlan>) -> Result<()> {
         self.file.lock().add(cells, &self.relay)?;
         fs::write(self.file_path(), toml::to_string(&*self.file.lock())?)?;
         self.run_provision(&[]).await
