@@ -46,15 +46,18 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     for user in &cluster.users {
         cellmesh_server::check_rules(&user.name, &user.rules).with_context(|| arguments.file.display().to_string())?;
     }
-    let provisioned = provision(&cluster, &arguments.out)?;
+    let provisioned = if arguments.update { update } else { provision }(&cluster, &arguments.out)?;
     for name in &provisioned.added {
         println!("wrote {}", arguments.out.join(name.as_str()).display());
     }
-    if arguments.update {
-        update(&cluster, &arguments.out)?;
-    }
     let others = if arguments.update { "updated" } else { "left alone" };
     println!("cells added: {}; {others}: {}", provisioned.added.len(), provisioned.kept.len());
+    for name in &provisioned.unlisted {
+        println!(
+            "{name} has left the file, which does not shut it out. Unless it is retired, use `cellmesh retire {name}`, \
+             with --force if it is lost or has never started. Then delete its folder."
+        );
+    }
     if provisioned.has_other_users {
         println!(
             "The file's users have changed. A cluster that has run with users keeps its own: \

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_crdt::{CellId, Tier};
-use cellmesh_settings::{Address, CellEntry, ClusterFile, provision, update};
+use cellmesh_settings::{Address, CellEntry, ClusterFile, update};
 
 use super::Arguments;
 use crate::CLIENT_PORT_DEFAULT;
@@ -30,9 +30,7 @@ pub fn prepare(arguments: &Arguments) -> Result<ClusterFile> {
         cluster.save(&path)?;
     }
     // The file may have been edited since the cells last ran.
-    if !provision(&cluster, &arguments.dir)?.kept.is_empty() {
-        update(&cluster, &arguments.dir)?;
-    }
+    update(&cluster, &arguments.dir)?;
     Ok(cluster)
 }
 

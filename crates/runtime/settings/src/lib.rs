@@ -6,6 +6,7 @@
 mod address;
 mod authority;
 mod cluster;
+mod edits;
 mod error;
 mod files;
 mod folder;

@@ -112,7 +112,7 @@ fn a_second_run_adds_cells_and_leaves_the_others_alone() {
 
     let provisioned = provision(&load(format!("{FILE}{TRUCK}")).unwrap(), out.path()).unwrap();
     let (added, kept) = (names(&["truck-3"]), names(&["depot-1", "ship-7"]));
-    assert_eq!(provisioned, Provisioned { added, kept, has_other_users: false });
+    assert_eq!(provisioned, Provisioned { added, kept, ..Provisioned::default() });
     assert_eq!(contents(&out.path().join("ship-7")), before);
     let [ship, truck] = ["ship-7", "truck-3"].map(|name| CellFolder::new(out.path().join(name)));
     assert_eq!(truck.settings().unwrap().users, ship.settings().unwrap().users);
@@ -238,4 +238,25 @@ fn a_password_reset_is_dated_and_has_only_the_fields_that_0_6_reads() {
     assert_eq!(fields, ["user", "signature", "iterations", "salt", "hash"]);
     let reset: PasswordReset = toml::from_str(&text).unwrap();
     assert!(reset.signed_bytes().starts_with(b"cellmesh password reset 1 ") && reset.ordered_ms().is_some());
+}
+
+#[test]
+fn update_writes_nothing_if_a_running_cluster_would_ignore_an_edit() {
+    let (out, file) = (tempfile::tempdir().unwrap(), format!("{FILE}{TRUCK}"));
+    provision(&load(&file).unwrap(), out.path()).unwrap();
+    let before = contents(&out.path().join("ship-7"));
+    let as_depot = TRUCK.replace("field\"", "core\"\npeer = \"truck.example:7400\"");
+    let edits = [
+        ("`copies`", format!("copies = 4\n{file}")),
+        ("`tier` of `truck-3`", format!("{FILE}{as_depot}")),
+        ("`holds` of `ship-7`", file.replace("{east}", "{west}")),
+    ];
+    for (named, edited) in edits {
+        let edited = load(edited.replace("3d", "4d") + &TRUCK.replace("truck-3", "truck-4")).unwrap();
+        let refusal = update(&edited, out.path()).unwrap_err().to_string();
+        assert!(refusal.contains(named), "{refusal}");
+        assert!(contents(&out.path().join("ship-7")) == before && !out.path().join("truck-4").exists());
+    }
+    let reordered = load(FILE.replace(r#""{east}", "0-1023""#, r#""0-1023", "{east}""#)).unwrap();
+    assert_eq!(update(&reordered, out.path()).unwrap().unlisted, names(&["truck-3"]));
 }
