@@ -21,7 +21,10 @@ async fn status(cluster: &Cluster) -> Result<Value> {
 }
 
 async fn wait_for_status(cluster: &Cluster, field: &str, value: Value) -> Result<()> {
-    let has_it = async || Ok(ensure!(status(cluster).await?[field] == value));
+    let has_it = async || {
+        ensure!(status(cluster).await?[field] == value);
+        Ok(())
+    };
     cluster.wait_for(&format!("{field} to be {value}"), has_it).await
 }
 
@@ -129,7 +132,10 @@ async fn the_data_of_another_cell_is_left_alone_and_a_stop_says_where_unsent_wri
     let untouched = content(&foreign)?;
     fs::rename(&data, cluster.folder("aside"))?;
     symlink(&foreign, &data)?;
-    let has_looked = async || Ok(ensure!(cluster.log(SHIP)?.contains("another cell or cluster")));
+    let has_looked = async || {
+        ensure!(cluster.log(SHIP)?.contains("another cell or cluster"));
+        Ok(())
+    };
     cluster.wait_for("the ship to look at it", has_looked).await?;
     assert_eq!(cluster.run(SHIP, "INCRBY crates 1").await?, "11");
     assert!(!cluster.stop(SHIP).await?.success());

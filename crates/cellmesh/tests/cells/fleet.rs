@@ -187,7 +187,10 @@ async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Res
     cluster.serve("core-1").await?;
     for cell in ["laptop", "spare"] {
         cluster.serve(cell).await?;
-        let is_refused = async || Ok(ensure!(cluster.log(cell)?.contains(&format!("{cell} is retired"))));
+        let is_refused = async || {
+            ensure!(cluster.log(cell)?.contains(&format!("{cell} is retired")));
+            Ok(())
+        };
         cluster.wait_for("its refusal", is_refused).await?;
         assert!(cluster.connect(cell).await?.call("GET {east}patient").await.is_err());
         assert_eq!(row_of(&cluster, "core-1", cell).await?.context("it is not listed")?["state"], "retired");
@@ -217,7 +220,8 @@ async fn a_cell_that_is_cut_off_shows_its_unsent_writes_in_its_own_row() -> Resu
             let row = row_of(&cluster, cell, cell).await?.context("it has no row")?;
             ensure!(row["backlog_bytes"] == status["backlog_bytes"] && row["unsent_writes"] == is_unsent, "{row}");
             ensure!((row["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4)) == is_unsent, "{row}");
-            Ok(ensure!(row["state"] == if is_unsent { state } else { "linked" }, "{row}"))
+            ensure!(row["state"] == if is_unsent { state } else { "linked" }, "{row}");
+            Ok(())
         };
         cluster.wait_for("the row to show the writes", || agrees(true)).await?;
         cluster.relay.heal();
