@@ -43,6 +43,11 @@ pub struct ImportOptions {
     /// Let the later of two rows with one key win. Without this, such a file is refused
     #[arg(long)]
     keep_last: bool,
+    // It gains importing an empty export that was copied without its time. It is off because a copy that failed looks the
+    // same; turn it on where a checksum has vouched for the file. See journal/bugs/wops-5-an-export-cut-before-its-first-row.md.
+    /// Take a file of 0 bytes for one with no rows. Without this, it is refused as cut short
+    #[arg(long)]
+    allow_empty: bool,
     #[command(flatten)]
     table: TableOptions,
     #[command(flatten)]
@@ -133,6 +138,10 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
 impl ImportOptions {
     fn check(&self, text_numbers: &mut TextNumbers) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
         self.table.check()?;
+        ensure!(
+            self.allow_empty || !crate::empty::may_be_cut_to_nothing(&self.file.metadata()?),
+            "it has 0 bytes, so it may have been cut short; if it should have no rows, add --allow-empty"
+        );
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
         let (mut repeats, mut own_ends, mut other_columns) =
             (Repeats::new(self.keep_last), OwnEnds::default(), BTreeSet::new());

@@ -87,10 +87,15 @@ async fn numbers_that_would_stay_text_are_named_and_refused_if_an_index_needs_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it passes for an export of no keys")]
-async fn json_lines_that_are_cut_to_nothing_are_refused() {
-    let (cluster, folder) = (start(1, 0).await.unwrap(), tempfile::tempdir().unwrap());
+async fn json_lines_that_are_cut_to_nothing_are_refused_and_an_export_of_no_keys_is_not() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("all.jsonl");
-    fs::write(&file, "").unwrap();
+    transfer(&cluster, "export", &file, &[]).await?;
+    assert_eq!(fs::read(&file)?, b"");
+    transfer(&cluster, "import", &file, &[]).await?;
+    cluster.run(CELL, "SET crate 1").await?;
+    transfer(&cluster, "export", &file, &[]).await?;
+    fs::write(&file, "")?;
     assert!(transfer(&cluster, "import", &file, &[]).await.is_err(), "it passes for an export of no keys");
+    transfer(&cluster, "import", &file, &["--allow-empty"]).await.map(drop)
 }
