@@ -53,6 +53,9 @@ What a dark cell's later assignment had seen [could be known, but is guessed](bu
 
 The values that `MESH CONFLICTS` listed in the backup do not come back, since one write can give an item only one version.
 
+**So it refuses while a holder is dark,** unless `--force` is given. It goes by the missing keys and not by the pattern, or among 240 ships `*` would always be refused. That costs a second pass over the backups, and only while some cell is dark.
+The removals of a ship that is back already are still undone. The values that had lost are printed.
+
 **Tests.** In `types`, `revival` compares each type's dark writes and deadlines with a history that has no deletion: with one undelete, with two, and with the ship back before it. `random_revivals` does that for random histories of numbers, and
 `revival_edges` shows that the first row's histories end alike, and so do those of a ship that is still dark. On real cells there is `transfer::undelete`.
 `revival_edges::a_member_that_a_dark_cell_has_removed_stays_removed` and `a_value_that_had_lost_a_conflict_is_still_listed` are expected to fail.

@@ -12,3 +12,6 @@ A set of 41 writes likewise kept the one member that the ship had seen.
 **Open.** The list is in memory with the key's deadlines, so it ends at 512 KiB, which is 90,000 to 260,000 separate writes. Later pages share four heirs each. A fix would keep the list in units of its own.
 
 **Tests.** `revival_edges::a_dark_deadline_takes_…` in `types`. The one whose member shares its heir is expected to fail.
+
+**Now refused.** `undelete` works out from the backup whether a key's heirs would fit, with an eighth to spare. If not, and a holder is dark, it leaves and lists the key, also with `--force`.
+The cell still shares heirs when it is told to, so the marked test stands for a holder that goes dark during a run. Test: `transfer::undelete::nothing_is_written_unasked_…` in `cells`.

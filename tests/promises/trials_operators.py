@@ -104,9 +104,10 @@ async def undelete(trial: Trial) -> None:
         before = await marks_at(CORE)
         trial.holds("P62", not await run("--match", "*"), "a backup of one tag passes for one of all keys")
         trial.holds("P62", await run("--match", "{east}*", "--dry-run"), "a dry run fails")
+        trial.holds("P62", not await run("--match", "{east}*"), "it writes unasked beside a dark holder")
         trial.equal("P62", "after a refusal and a dry run", await marks_at(CORE), before)
         for _ in range(2):
-            trial.holds("P62", await run("--match", "{east}*"), "undelete fails")
+            trial.holds("P62", await run("--match", "{east}*", "--force"), "undelete fails")
         await start_all(trial, cluster, [FIELD])
         await level(trial, cells)
         due: dict[str, Marks] = dict.fromkeys(gone + untouched, (1,))

@@ -97,13 +97,21 @@ pub fn undelete(UndeleteArguments { backups, choice, options, target }: &Undelet
         options.pattern,
         Archive::name_ranges(&lacked)
     );
-    let mut report = |key: &[u8], verdict| {
-        let key = str::from_utf8(key).map_or_else(|_| format!("\"{}\"", key.escape_ascii()), |key| format!("{key:?}"));
+    let mut saved = ArchiveSession::of(&backups);
+    let mut report = |name: &[u8], verdict| {
+        let key =
+            str::from_utf8(name).map_or_else(|_| format!("\"{}\"", name.escape_ascii()), |key| format!("{key:?}"));
         match verdict {
             Verdict::Restored if options.dry_run => println!("would restore {key}"),
             Verdict::Restored | Verdict::Same => {}
             _ => println!("left {key}: {verdict}"),
         }
+        if verdict == Verdict::Restored {
+            for (path, value) in saved.0.lost_values(name)? {
+                println!("left out of {key}, since it had lost a conflict: {value:?} at {path:?}");
+            }
+        }
+        Ok(())
     };
     let undeleted = cellmesh_transfer::undelete(options, &mut ArchiveSession::of(&backups), &mut cluster, &mut report)?;
     println!("{undeleted}");
@@ -122,6 +130,9 @@ impl<'a> ArchiveSession<'a> {
     fn answer(&mut self, request: &[&[u8]]) -> Result<Reply> {
         if let [cellmesh_transfer::IS_GONE, key] = request {
             return Ok(self.0.is_gone(key)?.into());
+        }
+        if let [cellmesh_transfer::SHARES_HEIRS, key] = request {
+            return Ok(self.0.would_share_heirs(key)?.into());
         }
         let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else { return self.0.read(request) };
         let (index, position) = str::from_utf8(cursor)?.split_once(' ').unwrap_or(("0", "0"));

@@ -1,7 +1,7 @@
 //! Reads several backups as one. When each was taken says nothing of how old its data is, so each key goes by what they had seen.
 
 use anyhow::Result;
-use cellmesh_crdt::{Blob, CellId, Vector};
+use cellmesh_crdt::{Blob, CellId, Key, Vector};
 use cellmesh_resp::Reply;
 use cellmesh_types::Merged;
 use itertools::Itertools;
@@ -56,6 +56,17 @@ impl<'a> Archives<'a> {
         Ok(self.reading(key)?.is_gone)
     }
 
+    /// The path and the text of each of the key's values that had lost a conflict.
+    pub fn lost_values(&mut self, key: &[u8]) -> Result<Vec<(String, String)>> {
+        let conflicts = self.reading(key)?.source.with_key(key, cellmesh_types::conflicts)?;
+        Ok(conflicts.into_iter().map(|conflict| (conflict.path, conflict.value)).collect())
+    }
+
+    /// Whether the key has too many writes for a dark cell's deadline to tell them apart, once it is back.
+    pub fn would_share_heirs(&mut self, key: &[u8]) -> Result<bool> {
+        self.reading(key)?.source.with_key(key, cellmesh_types::would_share_heirs)
+    }
+
     fn reading(&mut self, key: &[u8]) -> Result<&mut Reading<'a>> {
         let last = self.last.take().filter(|last| *last.key == *key).map_or_else(|| self.find(key), Ok)?;
         Ok(self.last.insert(last))
@@ -93,6 +104,13 @@ impl<'a> Source<'a> {
         let mut merged = Box::<Merged>::default();
         replicas.try_for_each(|it| it.archive.with_key(key, |key| merged.add(key)))?;
         Ok(Self::Merged(merged))
+    }
+
+    fn with_key<T>(&mut self, name: &[u8], read: fn(&mut dyn Key) -> T) -> Result<T> {
+        match self {
+            Self::One(archive) => archive.with_key(name, read),
+            Self::Merged(merged) => Ok(read(merged.key())),
+        }
     }
 
     fn read(&mut self, arguments: &[&[u8]]) -> Result<Reply> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 use serde_json::Value;
@@ -20,6 +20,8 @@ pub(crate) struct Darkness {
     cells: BTreeSet<String>,
     /// The cells that were merging or dark at the last look.
     behind: BTreeSet<String>,
+    /// The cells that were never heard.
+    unheard: BTreeSet<String>,
     /// Why the cell could not tell of the whole fleet.
     blindness: Option<String>,
 }
@@ -45,6 +47,8 @@ impl Darkness {
         let behind = cells.into_iter().flatten().filter(|cell| !is_level(cell) && cell["state"] != "retired");
         let behind = behind.filter(|cell| is_other(cell) || !is_unlinked(cell));
         self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
+        let unheard = cells.into_iter().flatten().filter(|cell| cell["last_heard"].is_null());
+        self.unheard = unheard.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
         // At its own quota it lacks the writes of all others, and has its own.
         let is_held_back = |cell: &Value| status["at_quota"] == true || cell["at_limit"].is_string();
         match fleet {
@@ -74,6 +78,33 @@ impl Darkness {
             awaited = &awaited & &self.behind;
         }
         Ok(())
+    }
+
+    /// Whether any cell is or may be dark.
+    pub fn may_hide_writes(&self) -> bool {
+        !self.cells.is_empty() || self.blindness.is_some()
+    }
+
+    /// The dark cells that may have written to each of these keys. It fails if the cell does not tell.
+    pub fn holders_of(&self, connection: &mut dyn Connection, keys: &[&[u8]]) -> Result<Vec<Vec<String>>> {
+        if !self.may_hide_writes() {
+            return Ok(vec![Vec::new(); keys.len()]);
+        }
+        if let Some(why) = &self.blindness {
+            bail!("{why}");
+        }
+        let holders = |reply: Reply| {
+            if let Reply::Error(text) = &reply {
+                bail!("MESH LOCATE failed: {text}");
+            }
+            let place: Value = serde_json::from_slice(reply.as_bytes().unwrap_or_default())?;
+            let list = |field: &str| place[field].as_array().into_iter().flatten().filter_map(Value::as_str);
+            let has_run = |(cell, state): &(&str, &str)| *state != "joining" || !self.unheard.contains(*cell);
+            let replicas = list("replicas").zip(list("states")).filter(has_run).map(|(cell, _)| cell.to_owned());
+            Ok(replicas.filter(|cell| self.cells.contains(cell)).collect())
+        };
+        let questions = keys.iter().map(|key| request(&[b"MESH", b"LOCATE", key])).collect_vec();
+        connection::send(connection, &questions)?.into_iter().map(holders).collect()
     }
 
     fn add(&mut self, list: &Value, name: &str, is_dark: impl Fn(&&Value) -> bool) {

@@ -3,7 +3,7 @@
 //! The cell itself makes sure that a key is still absent, and writes it as it was stored. A large collection goes back
 //! a page at a time, and the key says which page it needs next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::{self, Display};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +24,8 @@ const DIGEST_BYTES: usize = 8;
 
 /// Asks the backups whether one of them has seen a key go that another still has.
 pub const IS_GONE: &[u8] = b"BACKUPS.GONE";
+/// Asks them whether a key has too many writes to merge exactly with a dark cell's deadline.
+pub const SHARES_HEIRS: &[u8] = b"BACKUPS.SHARESHEIRS";
 
 /// What to get back.
 #[derive(clap::Args)]
@@ -34,6 +36,11 @@ pub struct UndeleteOptions {
     /// List what would be written back, and write nothing
     #[arg(long)]
     pub dry_run: bool,
+    // It gains the keys without waiting for a ship. It is off because no cell can know what that has removed; turn it on
+    // where dark cells remove nothing from these keys, or that is the lesser harm. See journal/undelete.md.
+    /// Write keys back though a cell that holds them is dark. What it has removed from them comes back too
+    #[arg(long)]
+    pub force: bool,
 }
 
 /// What became of a key that a backup has.
@@ -59,6 +66,8 @@ pub enum Verdict {
     EndsInParts,
     /// The cell has refused it, or a page of it, for its size.
     NoRoom,
+    /// A holder is dark, and its deadline could not tell all of the key's writes apart.
+    TooLargeForDarkness,
 }
 
 impl Display for Verdict {
@@ -74,6 +83,7 @@ impl Display for Verdict {
             Self::Stock => "stock",
             Self::EndsInParts => "ending in parts",
             Self::NoRoom => "refused for lack of room",
+            Self::TooLargeForDarkness => "too large while a holder is dark",
         })
     }
 }
@@ -83,12 +93,17 @@ pub struct Undeleted {
     counts: BTreeMap<Verdict, u64>,
     is_dry_run: bool,
     darkness: Darkness,
+    /// What a dry run has found against a real one.
+    objection: Option<String>,
 }
 
 impl Undeleted {
     /// Lines that name the cells whose writes it could not see.
     pub fn warnings(&self) -> impl Display {
-        self.darkness.warnings("the comparison")
+        fmt::from_fn(|out| {
+            write!(out, "{}", self.darkness.warnings("the comparison"))?;
+            self.objection.iter().try_for_each(|objection| writeln!(out, "a real run would refuse: {objection}"))
+        })
     }
 
     /// Fails if some key was refused, or only a part of it is back.
@@ -100,6 +115,10 @@ impl Undeleted {
         ensure!(
             !self.counts.contains_key(&Verdict::Unfinished),
             "only a part of each unfinished key is back; stop its clients, delete it, and run this again"
+        );
+        ensure!(
+            !self.counts.contains_key(&Verdict::TooLargeForDarkness),
+            "the large keys are not back; run this again once their holders have merged, or use `export --backup` and `import`"
         );
         Ok(())
     }
@@ -119,18 +138,65 @@ pub fn undelete(
     options: &UndeleteOptions,
     backups: &mut dyn Connection,
     cluster: &mut dyn Connection,
-    report: &mut dyn FnMut(&[u8], Verdict),
+    report: &mut dyn FnMut(&[u8], Verdict) -> Result<()>,
 ) -> Result<Undeleted> {
     let darkness = catch_up(cluster, &options.pattern).context("nothing was written")?;
+    let objection = match options.force || !darkness.may_hide_writes() {
+        true => None,
+        false => objection(&options.pattern, &darkness, backups, cluster).context("nothing was written")?,
+    };
+    if let Some(objection) = objection.as_ref().filter(|_| !options.dry_run) {
+        bail!("nothing was written: {objection}");
+    }
     let mut counts = BTreeMap::new();
     let mut report = |key: &[u8], verdict| {
         *counts.entry(verdict).or_default() += 1;
-        report(key, verdict);
+        report(key, verdict)
     };
-    let mut job = Job { cluster, is_dry_run: options.dry_run, report: &mut report };
+    let mut job = Job { cluster, darkness: &darkness, is_dry_run: options.dry_run, report: &mut report };
     let done = for_each_page_of_keys(backups, &options.pattern, |backups, keys| job.take_keys(backups, keys));
     done.context("not every key is back; run it again")?;
-    Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness })
+    Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness, objection })
+}
+
+/// Why the missing keys should not be written back now. A removal leaves no trace, so a dark cell's would be undone.
+fn objection(
+    pattern: &str,
+    darkness: &Darkness,
+    backups: &mut dyn Connection,
+    cluster: &mut dyn Connection,
+) -> Result<Option<String>> {
+    const FORCE: &str = "add --force to write them back all the same";
+    let (mut holders, mut count, mut blindness) = (BTreeSet::new(), 0, None);
+    for_each_page_of_keys(backups, pattern, |backups, keys| {
+        let mut missing = Vec::new();
+        let mut report = |key: &[u8], verdict| {
+            missing.extend((verdict == Verdict::Restored).then(|| key.to_vec()));
+            Ok(())
+        };
+        Job { cluster, darkness, is_dry_run: true, report: &mut report }.take_keys(backups, keys)?;
+        if !missing.is_empty() {
+            match darkness.holders_of(cluster, &missing.iter().map(Vec::as_slice).collect_vec()) {
+                Ok(dark) => {
+                    count += dark.iter().filter(|cells| !cells.is_empty()).count();
+                    holders.extend(dark.into_iter().flatten());
+                }
+                Err(why) => blindness = Some(why),
+            }
+        }
+        Ok(())
+    })?;
+    Ok(match blindness {
+        Some(why) => Some(format!(
+            "the cell does not say whether a holder of these keys is dark ({why}); ask as another user, or {FORCE}"
+        )),
+        None if count == 0 => None,
+        None => Some(format!(
+            "these dark cells hold {count} of the missing keys, and whatever they have removed from those would come back: {}. \
+             Run this again once they have merged or are retired, or {FORCE}",
+            holders.iter().join(", ")
+        )),
+    })
 }
 
 /// A value, or a page of a collection.
@@ -196,8 +262,9 @@ impl Revival {
 
 struct Job<'a> {
     cluster: &'a mut dyn Connection,
+    darkness: &'a Darkness,
     is_dry_run: bool,
-    report: &'a mut dyn FnMut(&[u8], Verdict),
+    report: &'a mut dyn FnMut(&[u8], Verdict) -> Result<()>,
 }
 
 impl Job<'_> {
@@ -235,13 +302,14 @@ impl Job<'_> {
                 None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
                 None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
                 None if ask(backup, &[request(&[IS_GONE, key])])?[0].as_integer() == Some(1) => Verdict::Gone,
+                None if self.is_too_large(backup, key, saved)? => Verdict::TooLargeForDarkness,
                 None if self.is_dry_run => Verdict::Restored,
                 None => {
                     absent.push((*key, saved, Revival::read(backup, key, FIRST_CURSOR)?));
                     continue;
                 }
             };
-            (self.report)(key, verdict);
+            (self.report)(key, verdict)?;
         }
         let writes = absent.iter_mut().map(|(.., first)| std::mem::take(&mut first.write)).collect_vec();
         for ((key, saved, first), reply) in absent.into_iter().zip(ask_bearing(self.cluster, &writes, is_no_room)?) {
@@ -251,9 +319,17 @@ impl Job<'_> {
                 // Another client has made the key meanwhile, or this write ran before its answer was lost.
                 _ => self.resume(backup, key, saved)?,
             };
-            (self.report)(key, verdict);
+            (self.report)(key, verdict)?;
         }
         Ok(())
+    }
+
+    fn is_too_large(&mut self, backup: &mut dyn Connection, key: &[u8], saved: &Page) -> Result<bool> {
+        let mut may_be_held =
+            || self.darkness.holders_of(self.cluster, &[key]).map_or(true, |dark| !dark[0].is_empty());
+        Ok(saved.next.is_some()
+            && may_be_held()
+            && ask(backup, &[request(&[SHARES_HEIRS, key])])?[0].as_integer() == Some(1))
     }
 
     /// The cursor of the page that the cluster's key needs next, if it is unfinished.

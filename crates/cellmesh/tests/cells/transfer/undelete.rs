@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, command};
+use cellmesh_harness::{CellPlan, Cluster, Command, Cut, ReplyExt, command};
 use itertools::Itertools;
 
 use super::CELL;
@@ -97,7 +97,7 @@ async fn a_write_that_a_dark_ship_made_since_the_backup_still_wins() -> Result<(
     cluster.relay.isolate("field-1", Cut::Reset);
     write(&cluster, "field-1", &["SET note new", "INCRBY rice 3", "HSET hash g new", "JSON.SET document $ 2"]).await?;
     cluster.run(CELL, "DEL note rice hash document").await?;
-    assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?, "restored 4 keys\n");
+    assert_eq!(undelete(&cluster, &["--backup", &backup, "--match", "*", "--force"]).await?, "restored 4 keys\n");
     cluster.relay.heal();
     for (read, expected) in [
         ("GET note", "new"),
@@ -222,7 +222,7 @@ async fn writes_that_only_the_backup_has_yet_do_not_count_twice() -> Result<()> 
     write(&cluster, "field-1", &["INCRBY rice 3", "HINCRBY new field 3"]).await?;
     let backup = back_up(&cluster, "field-1", drive.path()).await?;
     cluster.run(CELL, "DEL rice salt").await?;
-    let said = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    let said = undelete(&cluster, &["--backup", &backup, "--match", "*", "--force"]).await?;
     assert!(said.ends_with("restored 1 keys; left 2 not merged yet\n"), "{said}");
     cluster.relay.heal();
     for (read, expected) in [("GET rice", "3"), ("HGET new field", "3"), ("GET salt", "10")] {
@@ -355,5 +355,37 @@ async fn a_key_that_does_not_fit_holds_up_no_other() -> Result<()> {
     let complaint = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await.unwrap_err().to_string();
     assert!(complaint.contains("the refused keys are not back"), "{complaint}");
     assert_eq!(cluster.run(CELL, "DBSIZE").await?, "1000");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_written_unasked_beside_a_dark_holder_and_what_cannot_come_back_is_listed() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
+    let drive = tempfile::tempdir()?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("ship", "SET {east}note lost").await?;
+    write(&cluster, CELL, &["SET {west}note 1", "SET {east}note won", "SADD {east}crew ann bob"]).await?;
+    for round in 0..30 {
+        let writes = (0..10_000).map(|member| Command::from(format!("SADD {{east}}large {round}:{member}")));
+        run_all(&cluster, CELL, writes).await?;
+    }
+    cluster.relay.heal();
+    cluster.wait_for_reply("ship", "SCARD {east}large", "300000").await?;
+    cluster.wait_until_caught_up().await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run(CELL, "DEL {west}note").await?;
+    let options = ["--backup", &backup, "--match", "*", "--force"];
+    assert!(undelete(&cluster, &options[..4]).await?.starts_with("restored 1 keys"));
+
+    cluster.run(CELL, "DEL {west}note {east}note {east}crew {east}large").await?;
+    let refusal = undelete(&cluster, &options[..4]).await.unwrap_err().to_string();
+    assert!(refusal.contains("hold 2 of the missing keys") && refusal.contains("ship"), "{refusal}");
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
+    let said = undelete(&cluster, &["--backup", &backup, "--match", "{east}note", "--force"]).await?;
+    assert!(said.contains("had lost a conflict: \"lost\""), "{said}");
+    let refusal = undelete(&cluster, &options).await.unwrap_err().to_string();
+    assert!(refusal.contains("the large keys are not back"), "{refusal}");
+    assert_eq!(cluster.run(CELL, "EXISTS {west}note {east}note {east}crew {east}large").await?, "3");
     Ok(())
 }

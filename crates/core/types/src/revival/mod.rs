@@ -4,6 +4,7 @@
 //! knows the key: the times of assignments, the names of texts, ranks, tickets and births. [`Heirs`] say which
 //! dots they stand for. See `journal/undelete.md`.
 
+mod heirs_fit;
 mod merged;
 mod page;
 
@@ -11,6 +12,7 @@ use cellmesh_crdt::{Dot, Key};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
+pub use self::heirs_fit::would_share_heirs;
 pub use self::merged::Merged;
 use self::page::Page;
 pub(crate) use self::page::{Saved, SavedNumber};
