@@ -47,3 +47,10 @@ A consumer that keeps a page's reads only with its cursor, as the manual's does,
 at every restart of every replica, for consumers that this bug cannot touch, and 0.6.0's `export --since` would fail after each. A peer's word for the disk does not spare it: the lost run may have ended before any peer heard of it.
 
 **A second model's verdict on the third look.** The histories hold: nothing that is left names the lost key, so only a rescan mends the copy, and the first history would get one too. Leaving the precaution out is a choice between two promises, and it keeps a wrong copy for a few consumers to spare all of them a rescan. So the bug is open, with a known fix.
+
+## The page says `restarted`
+
+The choice between the two promises is now the consumer's. A cursor keeps a hash of the run in which each replica last answered, and the last page of a lap has `restarted` if one differs or is new. `rescan` is as it was,
+so `export --since` does not fail. It costs up to 10 bytes of cursor for each replica. The marked test is replaced by `changes::a_consumer_that_gave_up_a_page_is_told_of_a_restart_…`.
+
+A consumer that ignores the field is as before. So is one whose given-up page came from a replica that never answers it again, or that gave up a page of its first lap and kept those keys.

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::awaited::{Awaited, PATIENCE_SECONDS};
 use super::memory::{has_kept_replicas, memory_of, stretches_around};
+use super::runs::Runs;
 use super::unconfirmed::Unconfirmed;
 use crate::Service;
 use crate::commands::error;
@@ -30,7 +31,7 @@ const UNPACKED_BYTES_PER_STEP: u64 = 256 << 10;
 /// Real cursors take under two. This is for one of nothing but short spans.
 const DECODED_BYTES_PER_BYTE_MAX: usize = 12;
 /// The fields that a cursor of an earlier release lacks are read from this many zeros.
-const MISSING_BYTES_MAX: usize = 32;
+const MISSING_BYTES_MAX: usize = 40;
 /// A call keeps its cursor as it came, as its page began and as it stands, and sends parts of it to replicas.
 const COPIES_PER_CALL: usize = 4;
 
@@ -61,6 +62,7 @@ pub(super) struct Cursor {
     pub begun_late: Spans,
     /// The cells that may have forwarded its reads, each with its [memory](memory_of) in place of a run.
     pub forwarders: Unconfirmed,
+    pub runs: Runs,
 }
 
 /// The pages that a cluster client got while homes were out of reach. It may have read their keys at one of those, which
@@ -274,6 +276,7 @@ impl Cursor {
                 .map(Spans::len)
                 .iter()
                 .sum::<usize>()
+            + cursor.runs.entry_count()
             + cursor.losses.len()
             + cursor.retirements.len();
         loan.resize(COPIES_PER_CALL * (bytes.len() + entries * size_of::<Span>()));
