@@ -68,11 +68,10 @@ spec:
           command:
             - sh
             - -ec
-            # A cell that has run must not get `first-start` again.
+            # With `first-start`, cells that have all lost their volumes would form an empty cluster. An operator forms the first.
             - |
               umask 077
-              if [ -e "$CELL/data" ]; then skipped=--exclude=first-start; fi
-              tar -xzf ../cells/cells.tar.gz --no-same-owner ${skipped-} "$CELL"
+              tar -xzf ../cells/cells.tar.gz --no-same-owner --exclude=first-start "$CELL"
           workingDir: /volume
           env: &cell
             - name: CELL
