@@ -19,6 +19,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.cell }} is retired, so the writes that it takes reach no other cell." }
 
+      - alert: UsersInDoubt
+        expr: cellmesh_users_in_doubt > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A removed user may be back. users_in_doubt in MESH STATUS at {{ $labels.cell }} names it." }
+
       - alert: HomesApart
         expr: cellmesh_homes_apart{cell=~"depot-.*"} > 0
         for: 15m

@@ -21,3 +21,7 @@ They replace an expected failure that gave the voters an oversized table directl
 **Also open.** Each sweep leaves the name of the one that it replaces, 44 bytes for users, and nothing forgets those. The less room is left, the more often a sweep is due.
 With about 2 KB free, 149 users were made and removed, and then no new one fitted.
 `forgetting::a_user_that_was_made_removed_and_forgotten_takes_no_room` in `map` is expected to fail.
+
+**The lost user is now kept.** No sweep is made while a cell may still have a history that the voters have lost, and the change that needs the room is refused with those cells' names.
+The horizon could have bounded that, but a ship may be dark for longer. The map already awaits each field cell after a restore, and a depot counts while it has been dark since before a voter's disk was lost.
+Test: `access::room::no_name_is_forgotten_while_…` in `sessions`. The marked test of the bare table stands for a restore that nothing gives away.

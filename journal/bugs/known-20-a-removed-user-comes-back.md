@@ -21,4 +21,5 @@ With only retired signers no fix is possible, since the core has the same disks 
 
 Taking the table in the first lets a retired depot remove any user in the second, also the last administrator.
 
-**Expected to fail:** `settings::the_core_takes_a_removal_that_only_a_retired_depot_has_signed` in `mesh`.
+**It is now told.** A ship keeps a table whose signers no longer count, and shows it once on each link to a depot while it would change an entry there. The depot takes none of it, and both list the users as `users_in_doubt`.
+A thief gains only a false notice. The marked test now checks that outcome: `the_core_names_a_user_whose_removal_…`. A ship that reaches the core only through a neighbour lists them alone.

@@ -30,7 +30,8 @@ impl Map {
         self.awaited_in_service().next().is_some()
     }
 
-    pub(crate) fn awaited_in_service(&self) -> impl Iterator<Item = &CellId> {
+    /// Those that are.
+    pub fn awaited_in_service(&self) -> impl Iterator<Item = &CellId> {
         let cells = self.awaited().into_iter().flat_map(|awaited| &awaited.cells);
         cells.filter(|name| self.cell(name).is_some_and(|cell| !cell.is_retired()))
     }

@@ -129,6 +129,16 @@ impl Settings {
         other.0.iter().all(|(name, setting)| self.has(name, setting) || !sweeps.spare(name, setting))
     }
 
+    /// The names of its entries that joining the other would remove, or give another value.
+    pub fn changed_by(&self, other: &Self) -> Vec<String> {
+        let joined = self.joined(other);
+        self.0
+            .keys()
+            .filter(|name| self.value(name).is_some() && joined.value(name) != self.value(name))
+            .cloned()
+            .collect()
+    }
+
     /// The cell's certificates that were issued before this are revoked.
     pub fn oldest_key(&self, cell: &CellId) -> u64 {
         let value = self.value(&format!("{OLDEST_KEY_PREFIX}{cell}"));

@@ -5,7 +5,7 @@
 
 mod seconds;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{CellId, Tier, probe};
 use cellmesh_map::{Change, Map, Revision, Settings, Version};
@@ -35,8 +35,12 @@ impl Signed {
 
     /// The signer, if it is a core cell whose signature counts.
     fn believed_signer(&self, local: &Local) -> Option<CellId> {
+        self.core_signer(local).filter(|name| local.believes(name, &self.signature))
+    }
+
+    fn core_signer(&self, local: &Local) -> Option<CellId> {
         let (name, tier) = local.replica.keys()?.signer(&encode(&(PURPOSE, &self.settings)), &self.signature)?;
-        (tier == Tier::Core && local.believes(&name, &self.signature)).then_some(name)
+        (tier == Tier::Core).then_some(name)
     }
 }
 
@@ -59,6 +63,8 @@ struct Exchange {
     /// Whose signatures the peer has or was sent, and whose this cell has said that it has.
     signers_had: Signers,
     signers_told: Signers,
+    /// Whether the peer was shown the discredited tables.
+    has_seen_discredited: bool,
 }
 
 /// The times of issue of a cell's certificates.
@@ -89,6 +95,12 @@ pub(crate) struct KnownSettings {
     saving: Saving,
     /// At a field cell: the tables that it can pass on, with their signers. They are several only until a lost history is recalled.
     signed: Vec<(CellId, Signed)>,
+    /// At a field cell: tables whose signers no longer count. It goes by them, and shows them to the core, which only tells operators.
+    discredited: Vec<(CellId, Signed)>,
+    /// At a core cell: the latest such table of each signer.
+    unheeded: BTreeMap<CellId, Settings>,
+    /// The entries that the core has, and that those tables have changed or removed since.
+    pub in_doubt: BTreeSet<String>,
     seconds: Seconds,
     /// Of all that it can show.
     summary: Summary,
@@ -187,6 +199,12 @@ impl KnownSettings {
         }
         let Some(signer) = signed.believed_signer(local) else {
             probe!("mesh: refused a table of settings");
+            if let Some(signer) = signed.core_signer(local).filter(|_| local.is_core()) {
+                let kept = self.unheeded.entry(signer).or_default();
+                if !kept.covers(&signed.settings) {
+                    (*kept, self.reviewed) = (signed.settings, None);
+                }
+            }
             return false;
         };
         self.joined.join(&signed.settings);
@@ -233,11 +251,16 @@ impl KnownSettings {
         } else {
             self.review_seconds(local);
             // No peer would take those. Without them this cell seems to lack the table, and is given it anew.
-            self.signed.retain(|(signer, signed)| local.believes(signer, &signed.signature));
+            self.discredited
+                .extend(self.signed.extract_if(.., |(signer, signed)| !local.believes(signer, &signed.signature)));
             let mut shown = Settings::default();
             self.signed.iter().for_each(|(_, signed)| shown.join(&signed.settings));
+            self.discredited.retain(|(_, signed)| !shown.covers(&signed.settings));
             shown
         };
+        self.unheeded.retain(|_, table| !shown.covers(table));
+        let doubted = self.unheeded.values().chain(self.discredited.iter().map(|(_, signed)| &signed.settings));
+        self.in_doubt = doubted.flat_map(|table| shown.changed_by(table)).collect();
         self.summary = Summary::of(&shown);
     }
 
@@ -252,6 +275,16 @@ impl KnownSettings {
         for (cell, exchange) in &mut self.exchanges {
             if std::mem::replace(&mut exchange.told, own) != own {
                 local.send(cell, &message::Message::Settings(Message::Have(own)));
+            }
+            let is_core = local.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core && peer.disk.is_some());
+            if is_core
+                && !local.is_core()
+                && !self.in_doubt.is_empty()
+                && !std::mem::replace(&mut exchange.has_seen_discredited, true)
+            {
+                for (_, signed) in &self.discredited {
+                    local.send(cell, &message::Message::Settings(Message::Show(signed.clone())));
+                }
             }
             // A peer with a later table shows that first.
             let is_behind = exchange.heard != own && exchange.heard.revision <= own.revision;
@@ -274,7 +307,9 @@ impl KnownSettings {
     /// A removed user must be shut out even if the disk is full or has failed.
     fn save(&mut self, replica: &Replica) {
         if matches!(self.saving, Saving::Due | Saving::Refused) && replica.health().is_ok() {
-            let note = Note { name: NOTE.into(), value: Some(encode(&(&self.joined, &self.signed)).into()) };
+            // The next start tells them apart again.
+            let signed = Vec::from_iter(self.signed.iter().chain(&self.discredited));
+            let note = Note { name: NOTE.into(), value: Some(encode(&(&self.joined, signed)).into()) };
             let mut notes = vec![note];
             if !self.signed.is_empty() {
                 notes.push(Note { name: seconds::NOTE.into(), value: Some(encode(&self.seconds).into()) });

@@ -20,6 +20,8 @@ pub struct View {
     pub map: Option<Arc<Map>>,
     /// The cluster's settings. They may be later than the map.
     pub settings: Settings,
+    /// The entries that a field cell has as changed or removed, on the word only of core cells that no longer count.
+    pub settings_in_doubt: BTreeSet<String>,
     /// What it answers from its own disk. Always whole map ranges.
     pub served: Spans,
     /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
@@ -69,6 +71,7 @@ impl View {
             cell,
             map: None,
             settings: Settings::default(),
+            settings_in_doubt: BTreeSet::new(),
             served,
             loading,
             paused: Spans::new(),

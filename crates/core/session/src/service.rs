@@ -313,6 +313,13 @@ impl Service {
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("users_version", json!(self.executor.users.settings().revision())),
             ("users_differ", json!(self.differing_users())),
+            (
+                "users_in_doubt",
+                view.settings_in_doubt
+                    .iter()
+                    .filter_map(|name| name.strip_prefix(crate::access::USER_PREFIX))
+                    .collect(),
+            ),
             ("attached", json!(view.attached)),
             ("flush", json!(if self.executor.check_flush(0).is_ok() { "on" } else { "off" })),
             ("stale_reads", json!(ahead.stale_reads)),

@@ -203,8 +203,30 @@ impl Draft<'_> {
             if !self.edits.forget_removed(kind, self.revision, self.seen) {
                 return Err(refusal);
             }
+            let unheard = self.cells_with_a_lost_history();
+            if !unheard.is_empty() {
+                return Err(format!(
+                    "{refusal}; removed names cannot make room yet, since the voters were restored, and these cells may have \
+                     later users or indexes: {}. Let them link, or retire them",
+                    unheard.iter().join(" ")
+                ));
+            }
         }
         Ok(())
+    }
+
+    /// The cells that may have entries which the voters have lost. A sweep would take those for removed ones.
+    fn cells_with_a_lost_history(&self) -> Vec<CellId> {
+        let (view, fleet) = (self.executor.view.load(), self.executor.host.fleet());
+        let Some(map) = &view.map else { return Vec::new() };
+        let of_voters = view.lost_disks.iter().filter(|(disk, _)| map.voters().contains(&disk.cell));
+        let lost_ms = of_voters.map(|(_, finding)| finding.found_ms).max();
+        // The map awaits no core cell.
+        let is_dark_since = |cell: &&CellId| {
+            fleet.cells.get(*cell).is_some_and(|it| !it.is_linked && it.heard_ms.is_some() && it.heard_ms < lost_ms)
+        };
+        let cores = map.cells().filter(|cell| cell.is_core() && !cell.is_retired()).map(|cell| cell.name());
+        map.awaited_in_service().chain(cores.filter(is_dark_since)).cloned().collect()
     }
 
     fn drop_index(&mut self, name: &str, judged: Option<&Blob>) -> Result<Reply, String> {

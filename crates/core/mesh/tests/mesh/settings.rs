@@ -172,10 +172,9 @@ fn a_restarted_neighbour_that_no_depot_told_gives_a_removal_back_whichever_depot
     }
 }
 
-/// A known bug: see `journal/bugs/known-20-a-removed-user-comes-back.md`.
+/// A thief with that depot could have signed the same: see `journal/bugs/known-20-a-removed-user-comes-back.md`.
 #[test]
-#[should_panic(expected = "the core keeps the removed user")]
-fn the_core_takes_a_removal_that_only_a_retired_depot_has_signed() {
+fn the_core_names_a_user_whose_removal_only_a_retired_depot_has_signed_until_an_operator_decides() {
     let mut world = convoy(2);
     world.dark = ["ship".into(), "truck".into()].into();
     world.tick();
@@ -186,7 +185,18 @@ fn the_core_takes_a_removal_that_only_a_retired_depot_has_signed() {
     world.run_for(A_WHILE);
     world.dark.clear();
     world.run_for(4 * A_WHILE);
-    assert!(!has(&world, "c0", "clerk"), "the core keeps the removed user");
+    let doubted =
+        |world: &World| ["c0", "truck"].map(|cell| Vec::from_iter(world.view(cell).settings_in_doubt.clone()));
+    assert!(has(&world, "c0", "clerk"));
+    assert_eq!(doubted(&world), [["clerk"]; 2]);
+    for cell in ["truck", "c0"] {
+        world.restart(cell);
+    }
+    world.run_for(4 * A_WHILE);
+    assert_eq!(doubted(&world), [["clerk"]; 2]);
+    set(&mut world, table("clerk", 30, None));
+    world.run_for(A_WHILE);
+    assert!(doubted(&world).iter().all(Vec::is_empty));
 }
 
 fn finish() -> Settings {

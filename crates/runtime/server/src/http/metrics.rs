@@ -27,6 +27,12 @@ const OF_CELL: &[Metric] = &[
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
     ("retired", "retired", Gauge, "1 while the cell is retired, so that its writes reach no other."),
+    (
+        "users_in_doubt",
+        "users_in_doubt",
+        Gauge,
+        "Users that only a retired core cell is known to have removed or changed.",
+    ),
     ("homes_apart", "homes_apart", Gauge, "Homes of its ranges that the cell exchanges no writes with."),
     (
         "time_is_guessed",

@@ -1,11 +1,11 @@
 //! Neither removed names nor a limited user's indexes keep an operator from changing the settings.
 
 use cellmesh_crdt::protocol;
-use cellmesh_map::{Setting, Settings};
+use cellmesh_map::{Awaited, Change, Setting, Settings};
 use cellmesh_session::Config;
 
 use super::{ADMIN, CLERK, change_settings, tell_settings};
-use crate::world::{World, core_besides};
+use crate::world::{FIELD, World, core_besides};
 
 /// The users of the cells' files, and this many bytes of other entries with no value.
 fn table(world: &World, prefix: &str, bytes: usize) -> Settings {
@@ -36,6 +36,20 @@ fn removed_users_make_room_for_any_change() {
         assert_eq!(change_settings(&mut world, "secret", command), "OK", "{command}");
         assert_eq!(world.run_at("b", "AUTH clerk pen"), "OK");
     }
+}
+
+#[test]
+fn no_name_is_forgotten_while_a_dark_cell_may_have_users_that_restored_voters_lack() {
+    let mut world = world_with("user/", 512 << 10);
+    let change = |world: &mut World, change| {
+        world.map.apply(&change).unwrap();
+        world.tell_map("a");
+        tell_settings(world, &table(world, "user/", 512 << 10));
+        change_settings(world, "secret", "ACL SETUSER more on")
+    };
+    assert_eq!(change(&mut world, Change::AwaitFieldCells), "-ERR");
+    let heard = Awaited { since: world.map.version(), cells: [FIELD.into()].into() };
+    assert_eq!(change(&mut world, Change::Heard(heard)), "OK");
 }
 
 #[test]
