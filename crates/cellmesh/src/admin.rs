@@ -193,7 +193,7 @@ pub fn retire(arguments: &RetireArguments) -> Result<()> {
         Vec::from_iter(["MESH", "RETIRE", &arguments.cell].into_iter().chain(arguments.force.then_some("FORCE")));
     let reply = arguments.target.connect()?.call(&command);
     let reply = reply.map_err(|refusal| anyhow!("{}", refusal.to_string().replace("add FORCE", "add --force")))?;
-    if let Some(remark) = reply.text().filter(|text| *text != "OK") {
+    if let Some(remark) = reply.as_bytes().map(String::from_utf8_lossy).filter(|text| text != "OK") {
         println!("{remark}");
     }
     println!("{} is retired", arguments.cell);
