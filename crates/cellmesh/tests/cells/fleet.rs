@@ -175,7 +175,7 @@ async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Res
     cluster.run("core-1", "SET {east}patient cholera").await?;
     let mut operator = cluster.connect("field-1").await?;
     for refused in ["MESH RETIRE laptop", "MESH RETIRE {east} FORCE"] {
-        assert!(operator.call(refused).await.is_err());
+        assert!(operator.run(refused).await.is_err());
     }
     for cell in ["laptop", "spare"] {
         assert_eq!(
@@ -192,7 +192,7 @@ async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Res
             Ok(())
         };
         cluster.wait_for("its refusal", is_refused).await?;
-        assert!(cluster.connect(cell).await?.call("GET {east}patient").await.is_err());
+        assert!(cluster.connect(cell).await?.run("GET {east}patient").await.is_err());
         assert_eq!(row_of(&cluster, "core-1", cell).await?.context("it is not listed")?["state"], "retired");
         cluster.kill(cell).await?;
         cluster.change_map("core-1", format!("MESH ADMIT {cell}")).await?;

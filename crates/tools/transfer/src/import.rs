@@ -140,7 +140,7 @@ impl ImportOptions {
         self.table.check()?;
         ensure!(
             self.allow_empty || !crate::empty::may_be_cut_to_nothing(&self.file.metadata()?),
-            "it has 0 bytes, so it may have been cut short; if it should have no rows, add --allow-empty"
+            "the file is empty, so it may have been cut short; if it should have no rows, add --allow-empty"
         );
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
         let (mut repeats, mut own_ends, mut other_columns) =
@@ -175,6 +175,9 @@ impl ImportOptions {
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
         ensure!(metadata.is_file(), "it is not a regular file, and an import reads its file twice");
+        if metadata.len() == 0 {
+            return Ok(0);
+        }
         // In UTF-16 a line's end has two bytes.
         let mut ending = [0; 2];
         file.read_at(&mut ending, metadata.len().saturating_sub(2))?;
@@ -210,7 +213,7 @@ impl ImportOptions {
             take(&record, write.with_context(|| format!("line {}", record.line))?)
         })?;
         ensure!(
-            row_count > 0 || !ends_within_a_line || key_column.is_some() || metadata.len() == 0,
+            row_count > 0 || !ends_within_a_line || key_column.is_some(),
             "the file ends in the middle of its header; if it was not cut short, end the line"
         );
         if row_count == 0 && key_column.is_none() {
