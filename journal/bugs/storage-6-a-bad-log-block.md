@@ -89,3 +89,9 @@ Those limits lost sound writes, which a model reviewer listed as known-11.
 
 **Still open.** A larger block costs the later writes to its keys, and a longer gap the rest of the log. Both are reported. Whatever a block repeats, a longer gap leaves the bytes of the [two histories](#both-copies) above.
 Only entries that each held their whole key and its knowledge would end that. `a_lost_block_of_a_thousand_writes_costs_no_later_write_to_its_keys` and `a_hundred_lost_blocks_in_a_row_cost_no_later_write` are expected to fail.
+
+## What is given up goes to a file
+
+The two histories forbid merging those writes unasked, and not showing them. After a start, the cell reads its own writes in each log that was set aside, keeps those that neither it nor the core has, lays them over the stored keys in memory,
+and exports that as `given-up.jsonl`. It does not hook into the replay: the set-aside log is still there after a crash, so a missing file is simply made again, and the replay has no new way to fail.
+An import is a new write, so the second history's removed value can come back, but by an operator's hand. Test: `given_up::those_that_follow_a_lost_block_of_the_log` in `cells`. The marked tests of the replay stand.

@@ -63,3 +63,9 @@ Large values have none, since damage there costs only their own bytes.
 | Write the members anew under the deadline's dot | Nothing. But it undoes any cell's concurrent removal of one. |
 
 A deadline would have to name the members that it leaves out. Expiry and its index go by dots alone.
+
+## The rows of a hole go to a file
+
+RocksDB's C interface reads no single table, and a scan ends at the bad block. But its repair makes a database of whatever tables it is given, less what it cannot read. So a salvage links the tables that reach into a hole into a scratch folder,
+repairs that, and keeps the hole's rows. They are then [exported as a log's are](storage-6-a-bad-log-block.md#what-is-given-up-goes-to-a-file). Removals cannot be listed, and a row that the bad block had replaced may show.
+It is skipped on a disk with no room for two stores. Test: `given_up::those_in_a_sound_table_…` in `cells`.

@@ -5,6 +5,7 @@ mod backup;
 mod checks;
 mod client;
 mod courier;
+mod given_up;
 mod progress;
 mod provision;
 mod serve;

@@ -142,7 +142,8 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
-    let cell = Cell::start(options).await?;
+    let mut cell = Cell::start(options).await?;
+    crate::given_up::export(cell.take_given_up())?;
     let mut stdin_ended = if stop_with_stdin { watch_stdin()? } else { oneshot::channel().1 };
     let mut tidying = tokio::time::interval(TIDY_PERIOD);
     let mut found_own_data = std::pin::pin!(cell.found_own_data());

@@ -28,6 +28,7 @@ mod fetched;
 mod fill;
 #[cfg(test)]
 mod fuzz;
+mod given_up;
 mod glimpse;
 mod health;
 mod history;
@@ -80,6 +81,7 @@ pub use execute::{Access, Executed};
 pub use feed::Feed;
 pub use fetched::FetchedWrites;
 pub use fill::{RowChunk, RowSink, RowSource, SinkError, whole_positions_in};
+pub use given_up::{GivenUpVisitor, position_of_row, rows_in_holes, writes_in_segment};
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;

@@ -4,6 +4,7 @@
 
 mod aside;
 mod folder;
+mod given_up;
 mod ingest;
 mod manifest;
 mod options;
@@ -21,5 +22,6 @@ mod spares;
 mod waits;
 
 pub use folder::Disk;
+pub use given_up::Remains;
 pub use options::StoreConfig;
 pub use spares::SPARES;

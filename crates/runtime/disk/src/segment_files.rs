@@ -15,7 +15,7 @@ use crate::folder::ignore_missing;
 use crate::progress::Progress;
 
 pub(crate) const FOLDER: &str = "log";
-const DAMAGED_FOLDER: &str = "log.damaged";
+pub(crate) const DAMAGED_FOLDER: &str = "log.damaged";
 const EXTENSION: &str = "segment";
 /// A write of whole pages never has to read one first, and never rewrites a block that is already synced.
 const PAGE_BYTES: usize = 4096;
@@ -110,6 +110,16 @@ pub(crate) fn read_past_bad_sectors(file: &File) -> io::Result<Vec<u8>> {
     read_filling_bad_sectors(file, 0)
 }
 
+/// The segment that a file of this name holds.
+pub(crate) fn number_of(name: &str) -> Option<u64> {
+    name.strip_suffix(EXTENSION)?.strip_suffix('.')?.parse().ok()
+}
+
+pub(crate) fn read_segment(path: &Path) -> io::Result<Vec<u8>> {
+    // Zeros would pass for sectors that were never written.
+    read_filling_bad_sectors(&File::open(path)?, u8::MAX)
+}
+
 fn read_filling_bad_sectors(file: &File, filler: u8) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; file.metadata()?.len() as usize];
     let is_read = |part: &mut [u8], offset: usize| match file.read_exact_at(part, offset as u64) {
@@ -178,9 +188,7 @@ impl LogDevice for SegmentFiles {
         let mut segments = Vec::new();
         for file in fs::read_dir(&**self.folder.read())? {
             let file = file?;
-            let name = file.file_name();
-            let stem = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
-            if let Some(number) = stem.and_then(|stem| stem.parse().ok()) {
+            if let Some(number) = file.file_name().to_str().and_then(number_of) {
                 segments.push((number, file.metadata()?.len() as usize));
             }
         }
@@ -188,8 +196,7 @@ impl LogDevice for SegmentFiles {
     }
 
     fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
-        // Zeros would pass for sectors that were never written.
-        Ok(read_filling_bad_sectors(&File::open(self.path(segment))?, u8::MAX)?)
+        Ok(read_segment(&self.path(segment))?)
     }
 
     fn create(&self, segment: u64, bytes: usize) -> Result<(), StorageError> {
