@@ -192,8 +192,16 @@ async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Res
             Ok(())
         };
         cluster.wait_for("its refusal", is_refused).await?;
-        assert!(cluster.connect(cell).await?.run("GET {east}patient").await.is_err());
-        assert_eq!(row_of(&cluster, "core-1", cell).await?.context("it is not listed")?["state"], "retired");
+        let refuses_at_once = async || {
+            let reply = cluster.connect(cell).await?.show("GET {east}patient").await?;
+            assert!(!reply.contains("cholera"));
+            ensure!(reply.contains("NOREPLICA"), "{reply}");
+            Ok(())
+        };
+        cluster.wait_for("it to refuse its clients", refuses_at_once).await?;
+        // A cell that has just started lists nobody.
+        let row = async || row_of(&cluster, "core-1", cell).await?.context("it is not listed");
+        assert_eq!(cluster.wait_for("its row", row).await?["state"], "retired");
         cluster.kill(cell).await?;
         cluster.change_map("core-1", format!("MESH ADMIT {cell}")).await?;
         assert_eq!(row_of(&cluster, "core-1", cell).await?, None);

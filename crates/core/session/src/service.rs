@@ -124,6 +124,7 @@ impl Service {
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
             || (&old.paused, &old.paused_by) != (&view.paused, &view.paused_by)
+            || old.is_retired != view.is_retired
         {
             self.executor.leaders.deciding.stir();
             self.forwarder.handle_view(&view, now);

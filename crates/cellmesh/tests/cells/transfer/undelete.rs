@@ -365,12 +365,11 @@ async fn nothing_is_written_unasked_beside_a_dark_holder_and_what_cannot_come_ba
     cluster.relay.isolate("ship", Cut::Reset);
     cluster.run("ship", "SET {east}note lost").await?;
     write(&cluster, CELL, &["SET {west}note 1", "SET {east}note won", "SADD {east}crew ann bob"]).await?;
-    for round in 0..30 {
-        let writes = (0..10_000).map(|member| Command::from(format!("SADD {{east}}large {round}:{member}")));
-        run_all(&cluster, CELL, writes).await?;
-    }
+    // Writes to one key in a row would count as one.
+    let apart = |member| [format!("SADD {{east}}large {member}"), "EXISTS other".into()].map(Command::from);
+    run_all(&cluster, CELL, (0..280_000).flat_map(apart)).await?;
     cluster.relay.heal();
-    cluster.wait_for_reply("ship", "SCARD {east}large", "300000").await?;
+    cluster.wait_for_reply("ship", "SCARD {east}large", "280000").await?;
     cluster.wait_until_caught_up().await?;
     let backup = back_up(&cluster, CELL, drive.path()).await?;
     cluster.relay.isolate("ship", Cut::Reset);

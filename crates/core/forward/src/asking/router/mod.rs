@@ -19,6 +19,7 @@ use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::place::Place;
+use super::route::Own;
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
@@ -89,6 +90,10 @@ impl<W: Work> Router<W> {
             self.routes.follow(view, map, &mut self.peers, &mut self.writes, now.uptime);
             self.sessions.recall_strays(&self.routes, &mut self.peers);
             (self.has_news, self.peers.fences.has_changed) = (true, true);
+        } else {
+            // A cell that the core has refused gets no map, so no request should wait for one.
+            let own = if view.is_retired { Own::Nothing } else { Own::Loading };
+            self.routes.list.iter_mut().for_each(|route| route.own = own);
         }
     }
 
