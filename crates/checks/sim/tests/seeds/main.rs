@@ -218,10 +218,8 @@ fn the_replicas_agree_within_a_minute_in_seed_1577001643() {
     run(&Script::from_seed(1_577_001_643), false).unwrap();
 }
 
-/// seeds-8
 #[test]
 #[cfg(feature = "planted")]
-#[should_panic(expected = "a span that was rejected twice is repaired")]
 fn cuts_a_full_disk_and_a_retirement_need_no_repair() {
     let script = "seed 2110019080 cores 4 fields 1 copies 3 keys 4 members 1: cut 536 42 16; wait 194; admit 511 35 \
                   24; wait 5453; wait 693; reset 729 48 22; wait 4752; cut 645 43 56; wait 5492; delete 96 30 53; \
