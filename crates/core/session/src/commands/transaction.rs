@@ -280,8 +280,11 @@ pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, 
     let decided_at = session.first_watched(None);
     let watched = Vec::from_iter(std::mem::take(&mut session.watched));
     let positions = watched.iter().map(|(key, _)| Position::of(key)).collect();
+    // A write to one of them may have become overdue since.
+    let read_keys = watched.iter().map(|(key, _)| key.clone()).collect();
     let users_edition = session.service.executor.users.edition();
-    session.transaction = Some(Transaction { watched, positions, decided_at, users_edition, ..Transaction::default() });
+    session.transaction =
+        Some(Transaction { watched, positions, read_keys, decided_at, users_edition, ..Transaction::default() });
     Ok(Reply::OK.into())
 }
 

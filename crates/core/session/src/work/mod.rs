@@ -134,10 +134,10 @@ impl Script {
         self.steps.iter().filter_map(|step| if let Step::Program(program) = step { Some(&**program) } else { None })
     }
 
-    /// Whether it reads keys other than to decide on them.
+    /// Whether it reads keys other than to decide on them, as it does those that were watched.
     pub fn looks_at_keys(&self) -> bool {
         !self.reads.keys.is_empty()
-            && (self.other_keys().next().is_some()
+            && (self.other_keys().nth(self.watched.len()).is_some()
                 || self.commands().any(|(command, args)| command.reads(&args) && !command.decides(&args)))
     }
 

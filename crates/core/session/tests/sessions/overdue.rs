@@ -203,6 +203,18 @@ fn a_run_of_writes_to_one_key_a_watch_and_a_script_wait_too() {
 }
 
 #[test]
+fn a_write_that_has_become_overdue_since_a_watch_trips_it() {
+    let [home, _] = World::meshed(2).homes("{own}");
+    for (writer, cell) in [(FIELD, home), (home, FIELD)] {
+        let mut world = World::meshed(2);
+        let client = world.connect(cell);
+        assert_eq!(world.run(client, "WATCH {own}k"), "OK");
+        make_overdue(&mut world, writer, "SET {own}k 5", true);
+        assert_eq!(world.run(client, "MULTI; SET {own}other 1; EXEC"), "OK; QUEUED; nil", "at {cell}");
+    }
+}
+
+#[test]
 fn a_tokens_repeat_gets_its_reply_while_its_key_is_overdue() {
     let homes @ [first, second] = World::meshed(2).homes("{own}");
     for (writer, cell) in [(FIELD, first), (FIELD, second), (FIELD, core_besides(homes)), (first, FIELD)] {
