@@ -12,6 +12,8 @@
 
 **Cost.** After a write that changed nothing, `WAIT OWN` also waits for other clients' writes to that range at this cell, up to the `WAIT`.
 
-**Left.** A script whose second try returns early shows nothing of the other ranges that its first try wrote. A token covers those.
+**Scripts.** One whose second try returns early shows nothing of the other ranges that its first try wrote. So after a script that changed nothing, `WAIT OWN` follows all that the cell has written or forwarded.
 
-**Test.** `confirming::wait_own_after_a_write_that_changed_nothing_follows_its_first_try` in `sessions`.
+**Left.** A second try that changes some key, and not all those of the first. A token covers that.
+
+**Tests.** `confirming::wait_own_after_a_write_that_changed_nothing_follows_its_first_try` and `confirming::wait_own_after_a_script_that_returned_early_…` in `sessions`.

@@ -148,6 +148,7 @@ impl<W: Work> Job<W> {
         Some(Written {
             dots: SmallVec::from_buf([dot.map(|dot| (writer.clone(), dot))?]),
             positions: self.positions.clone(),
+            may_lie_anywhere: false,
         })
     }
 }
@@ -159,6 +160,8 @@ pub struct Written {
     pub dots: SmallVec<[(CellId, Dot); 1]>,
     /// Where its keys lie.
     pub positions: SmallVec<[Position; 2]>,
+    /// Whether it is a program that changed nothing. An earlier try may have gone on to other keys.
+    pub may_lie_anywhere: bool,
 }
 
 /// How a job ended.

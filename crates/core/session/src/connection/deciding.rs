@@ -132,7 +132,7 @@ impl Session {
     }
 
     /// The place in the log from which on this cell's replica has the write, wherever it serves its keys.
-    fn merged_at(&self, Written { dots, positions }: &Written) -> Option<Lsn> {
+    fn merged_at(&self, Written { dots, positions, .. }: &Written) -> Option<Lsn> {
         let executor = &self.service.executor;
         let writes = Vector::from_iter(dots.iter().map(|(_, dot)| *dot));
         let Some(&position) = positions.iter().find(|at| executor.view.load().serves(**at)) else {

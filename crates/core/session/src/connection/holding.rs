@@ -119,6 +119,7 @@ impl Session {
         let (mut outcome, decision) = executor.run_own(job, asker, &mut gate, now)?;
         if let (true, Outcome::Done { lsn, written: None, .. }) = (job.is_write, &mut outcome) {
             *lsn = self.note_unchanged(&used).max(*lsn);
+            self.own_writes.may_lie_anywhere |= job.work.has_program();
         } else if job.is_write && job.work.hands_out() {
             self.note_handed_out(&job.positions, now);
         }

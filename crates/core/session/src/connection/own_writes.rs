@@ -17,6 +17,8 @@ pub(crate) struct OwnWrites {
     entries: HashMap<(Stretch, Actor), Entry>,
     /// Where writes that ran here have changed nothing since the last `WAIT`.
     unchanged: HashSet<Stretch>,
+    /// Whether a program has changed nothing since then. Its first try may have gone on to keys that this one never named.
+    pub may_lie_anywhere: bool,
     /// What the entries' copies were counted on.
     disks: Disks,
     tidied_count: usize,
@@ -42,6 +44,12 @@ impl OwnWrites {
     /// Notes the writes that may have done the work of those: all that any run of this cell has made there, or has had made.
     /// The replica says which they are, since the connection of a first try may not have noted it yet.
     pub fn note_first_tries(&mut self, executor: &Executor) {
+        if std::mem::take(&mut self.may_lie_anywhere) {
+            self.unchanged = HashSet::from_iter([Stretch::RING]);
+            for (writer, stretch, dot) in executor.answered.forwarded(&executor.cell) {
+                self.raise(&writer, dot, stretch);
+            }
+        }
         let forwarded = if self.unchanged.is_empty() { return } else { executor.answered.forwarded(&executor.cell) };
         for stretch in std::mem::take(&mut self.unchanged) {
             let known = executor.replica.latest(&stretch.span()).0;

@@ -598,8 +598,9 @@ impl Session {
         match &outcome {
             Outcome::Done { lsn, written, .. } => {
                 needed = *lsn;
-                if let Some(Written { dots, positions }) = written {
+                if let Some(Written { dots, positions, may_lie_anywhere }) = written {
                     self.own_writes.note_unchanged();
+                    self.own_writes.may_lie_anywhere |= may_lie_anywhere;
                     let changed = changed.as_deref().filter(|it| !it.is_empty()).unwrap_or(positions);
                     let noted =
                         dots.iter().map(|(writer, dot)| self.note_write_of(Some(writer), *dot, positions, changed));

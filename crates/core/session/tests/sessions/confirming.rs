@@ -298,6 +298,24 @@ fn wait_own_after_a_write_that_changed_nothing_follows_its_first_try() {
 }
 
 #[test]
+fn wait_own_after_a_script_that_returned_early_follows_the_keys_that_its_first_try_went_on_to() {
+    let mut world = World::new();
+    world.map.apply(&Change::Hold(FIELD.into(), "*".parse().unwrap())).unwrap();
+    world.activate_all();
+    CORES.into_iter().chain([FIELD]).for_each(|cell| world.tell_map(cell));
+    let [home, _] = world.homes("{own}");
+    let far = world.key_where(|key| !world.homes(key).contains(&home));
+    let script =
+        format!(r#"EVAL "return redis.call('SETNX', KEYS[1], 1) == 1 and redis.call('INCR', '{far}') or 0" 1 {{own}}"#);
+    assert_eq!(world.run_at(FIELD, &script), "1");
+    world.replicate(FIELD, home);
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, &format!("{script}; WAIT 1 200 OWN")), "0; 0");
+    world.replicate(FIELD, world.homes(&far)[0]);
+    assert_eq!(world.run(client, "WAIT 1 200 OWN"), "1");
+}
+
+#[test]
 fn wait_own_after_a_repeat_counts_only_the_copies_in_a_range_that_has_left() {
     let mut world = World::new();
     let [home, second] = world.homes("k");

@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Span, Vector, probe};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
@@ -366,7 +366,7 @@ impl<W: Work> Router<W> {
                 self.peers.note_handed_out(peer, (request.session, &request.job, dot), &self.routes.table, now);
             }
         } else if request.job.is_write && matches!(answer, Answer::Done { .. }) && !reply.starts_with(b"-") {
-            written = self.last_writes_of(peer, &request.job.positions);
+            written = self.last_writes_of(peer, &request.job);
         }
         if matches!(answer, Answer::NotServed) {
             probe!("session: a home refuses a forwarded request");
@@ -408,13 +408,17 @@ impl<W: Work> Router<W> {
     }
 
     /// What a write that changed nothing rests on. It may be the second try of one whose answer was lost.
-    fn last_writes_of(&mut self, peer: PeerIndex, positions: &[Position]) -> Option<Written> {
+    fn last_writes_of(&mut self, peer: PeerIndex, Job { work, positions, .. }: &Job<W>) -> Option<Written> {
         let link = self.peers.any_link(peer)?;
         let known = positions.iter().map(|at| link.shown.get().most(&around(*at))).reduce(|all, one| all.join(&one))?;
         let suspects = Vec::from_iter(positions.iter().flat_map(|at| self.peers.census.suspects_at(*at)));
         let writers = || [&self.peers[peer].name].into_iter().chain(&suspects);
         let dots = known.dots().filter_map(|dot| Some((writers().find(|it| dot.actor.is_of(it))?.clone(), dot)));
-        Some(Written { dots: dots.collect(), positions: positions.into() })
+        Some(Written {
+            dots: dots.collect(),
+            positions: positions.clone(),
+            may_lie_anywhere: work.further_reach().is_some(),
+        })
     }
 
     /// Owes what these answers have shown wherever they did not come from the server.
