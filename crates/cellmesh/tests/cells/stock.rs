@@ -132,19 +132,22 @@ async fn a_transaction_gets_the_takes_that_fit_without_a_dark_ships_share() -> R
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
+/// Their round trip leaves no time for a second errand.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the small take is short")]
-async fn over_a_very_slow_link_a_hopeless_take_leaves_a_small_one_its_stock_too() {
-    let small = take_beside_a_hopeless_take().await.unwrap();
-    assert_ne!(cellmesh_harness::ReplyExt::error_code(&small), Some("SHORT"), "the small take is short");
-    assert_eq!(small, 0.into());
+async fn over_a_very_slow_link_a_hopeless_take_does_not_make_a_small_one_short() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("core-1", "STOCK.ADD rice 100").await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await?;
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(900), ..Shape::default() });
+    let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
+    let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+    assert_eq!(error_codes(&replies[3]), [Some("BEHIND"), Some("SHORT")]);
+    assert_eq!(cluster.run("field-1", "STOCK.TAKE rice 2").await?, "0");
+    Ok(())
 }
 
-/// The same bug.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the small take is short")]
-async fn a_take_that_needs_a_dark_ships_share_leaves_a_small_one_that_of_a_linked_ship() {
+async fn a_take_that_needs_a_dark_ships_share_does_not_make_a_small_one_short() {
     let cluster = &start(1, 3).await.unwrap();
     cluster.run("core-1", "STOCK.ADD rice 110").await.unwrap();
     cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-2 10", "100").await.unwrap();
@@ -153,21 +156,12 @@ async fn a_take_that_needs_a_dark_ships_share_leaves_a_small_one_that_of_a_linke
     cluster.relay.isolate("field-3", Cut::Reset);
     let order = ["MULTI", "STOCK.TAKE rice 5", "STOCK.TAKE rice 50", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
     let replies = cluster.connect("field-1").await.unwrap().pipeline(&order).await.unwrap();
-    let small = &replies[4].as_list().unwrap()[0];
-    assert_ne!(cellmesh_harness::ReplyExt::error_code(small), Some("SHORT"), "the small take is short");
-    assert_eq!(*small, 0.into());
+    assert_eq!(error_codes(&replies[4]), [Some("BEHIND"), Some("BEHIND"), Some("SHORT")]);
+    assert_eq!(cluster.run("field-1", "STOCK.TAKE rice 5").await.unwrap(), "0");
 }
 
-/// The reply to the small take, at a round trip that leaves no time for a second errand.
-async fn take_beside_a_hopeless_take() -> Result<Reply> {
-    let cluster = &start(1, 1).await?;
-    cluster.run("core-1", "STOCK.ADD rice 100").await?;
-    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[100, 0]").await?;
-    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(900), ..Shape::default() });
-    let order = ["MULTI", "STOCK.TAKE rice 2", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
-    let replies = cluster.connect("field-1").await?.pipeline(&order).await?;
-    let small = replies[3].as_list().and_then(<[Reply]>::first);
-    small.cloned().ok_or_else(|| anyhow::anyhow!("{replies:?}"))
+fn error_codes(replies: &Reply) -> Vec<Option<&str>> {
+    replies.as_list().unwrap_or_default().iter().map(cellmesh_harness::ReplyExt::error_code).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -409,8 +409,16 @@ impl Home {
         let is_trusted = self.is_own || (is_from_core && (signed_in.is_none() || is_among_leaders(&run.work)));
         let user = signed_in.or(self.anonymous.as_deref());
         let waited = now.uptime.saturating_sub(asked.arrived_at);
-        let caller =
-            Caller { cell: &self.peer, is_trusted, user, writer: reader, starts_by, waited, awaits_stock: false };
+        let caller = Caller {
+            cell: &self.peer,
+            is_trusted,
+            user,
+            writer: reader,
+            starts_by,
+            waited,
+            awaits_stock: false,
+            judged_stock: None,
+        };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let led = match &run.work {
             Work::Led(step) if is_from_core => {
@@ -507,7 +515,8 @@ impl Home {
                     Some(Supply::Late) => return Err(Failure::Behind.to_string().into()),
                     // Another client may take the stock first.
                     Some(Supply::Enough | Supply::Arrived) => Caller { awaits_stock: true, ..caller },
-                    Some(Supply::Short) | None => caller,
+                    Some(Supply::Short) => Caller { judged_stock: self.stock.judged(run.number), ..caller },
+                    None => caller,
                 };
                 // A program is not run again just to find the same keys.
                 self.found

@@ -45,10 +45,16 @@ struct Fetch {
     short: BTreeMap<Blob, u64>,
     /// The same amounts if field cells that are not linked to this one count too. They may be dark, so they get one try.
     far: BTreeMap<Blob, u64>,
+    /// For each key, the least that was asked for, or that all cells together lack.
+    judged: BTreeMap<Blob, u64>,
     /// The uptime at which it gives up.
     until: Duration,
     /// When the last round began.
     tried_at: Option<Duration>,
+}
+
+fn lower(amounts: &mut BTreeMap<Blob, u64>, key: &Blob, amount: u64) {
+    amounts.entry(key.clone()).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
 }
 
 /// By the number of their request.
@@ -71,8 +77,8 @@ impl Fetches {
     fn begin(&mut self, number: u64, executor: &Executor, now: Now) -> &mut Fetch {
         // The rest of the wait is for the answer to reach a client that is far away.
         let until = now.uptime + executor.config.forward.wait_max * 3 / 4;
-        let (keys, short, far) = Default::default();
-        self.0.entry(number).or_insert(Fetch { called: None, keys, short, far, until, tried_at: None })
+        let (keys, short, far, judged) = Default::default();
+        self.0.entry(number).or_insert(Fetch { called: None, keys, short, far, judged, until, tried_at: None })
     }
 
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
@@ -82,7 +88,7 @@ impl Fetches {
             }
             self.begin(run.number, executor, now);
         }
-        let Fetch { called, keys, short, far, until, tried_at } =
+        let Fetch { called, keys, short, far, judged, until, tried_at } =
             self.0.get_mut(&run.number).expect("it has just been made");
         let work = called.as_deref().unwrap_or(&run.work);
         if now.uptime >= *until {
@@ -97,6 +103,7 @@ impl Fetches {
                         Poll::Ready(None) => {
                             let asked = if let Need::Amount(amount) = *need { amount } else { u64::MAX };
                             let [near, all] = executor.stock_beyond(key, now).map(|beyond| beyond.min(asked));
+                            lower(judged, key, all);
                             if short.insert(key.clone(), near).is_none() && near < all {
                                 far.insert(key.clone(), all);
                             }
@@ -132,10 +139,18 @@ impl Fetches {
             }
             *tried_at = Some(now.uptime);
             for (key, need) in lacking.into_iter().take(KEYS_AT_ONCE_MAX) {
+                if let Need::Amount(amount) = need {
+                    lower(judged, &key, amount);
+                }
                 let answer = executor.host.fetch_stock(Shortage { key: key.clone(), need, until: *until });
                 keys.insert(key, Stage::Asking(need, answer));
             }
         }
+    }
+
+    /// For a request that is [short](Supply::Short): by key, the least need of which it has found that out.
+    pub fn judged(&self, number: u64) -> Option<&BTreeMap<Blob, u64>> {
+        self.0.get(&number).map(|fetch| &fetch.judged)
     }
 
     pub fn forget(&mut self, numbers: impl Iterator<Item = u64>) {

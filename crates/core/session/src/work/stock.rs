@@ -1,6 +1,7 @@
 //! Finds out whether this cell lacks stock for some work.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::Access;
@@ -19,6 +20,32 @@ pub(super) const MAY_HAVE_TAKEN_TEXT: &str =
 /// Whether a command was refused for want of stock.
 pub(crate) fn is_short(reply: &Reply) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with("SHORT"))
+}
+
+const NOT_ASKED: &str = "BEHIND this cell is short, and has asked other cells for this stock only together with more";
+
+/// The takes of a script that has waited for stock in vain. It has asked for their sums, so a smaller take may yet be covered.
+pub(super) struct Takes {
+    /// By key, the least need that the cells in reach were found not to cover, and how much the script has drawn so far.
+    judged: BTreeMap<Blob, u64>,
+    drawn: BTreeMap<Blob, i128>,
+}
+
+impl Takes {
+    pub fn new(judged: Option<&BTreeMap<Blob, u64>>) -> Option<Self> {
+        judged.map(|judged| Self { judged: judged.clone(), drawn: BTreeMap::new() })
+    }
+
+    /// The true reply to a command that was to draw this much.
+    pub fn judge(&mut self, key: &[u8], amount: i64, reply: Reply) -> Reply {
+        let drawn = self.drawn.entry(Blob::new(key)).or_default();
+        let need = *drawn + i128::from(amount);
+        if !reply.is_error() {
+            *drawn = need;
+        }
+        let is_judged = self.judged.get(key).is_some_and(|least| need >= i128::from(*least));
+        if is_short(&reply) && !is_judged { Reply::error(NOT_ASKED) } else { reply }
+    }
 }
 
 impl Executor {

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::executor::{Call, Locked};
 use super::moments::Moment;
 use super::precedents::Precedents;
+use super::stock::Takes;
 use super::{Caller, Executor, Gate, Ran, Script, Step, Stop, Work, encode_request, is_short};
 use crate::notify::Publication;
 pub(crate) use crate::wire::Sighting;
@@ -89,6 +90,7 @@ pub(super) struct Trial {
     stock_steps: Vec<Step>,
     stock_bytes: usize,
     pub is_short: bool,
+    pub takes: Option<Takes>,
     publications: Vec<Publication>,
     published_bytes: usize,
     /// The keys that it has changed, unless those are just the ones that it names.
@@ -139,7 +141,7 @@ impl Trial {
         }
     }
 
-    /// Runs a data command of a script that has programs.
+    /// Runs a data command of a script that has programs, or has waited for stock in vain.
     pub fn run_call(&mut self, call: Call, executor: &Executor, locked: &mut Locked) -> Reply {
         let command = call.command;
         if command.may_concern_stock() && self.stock_bytes <= STOCK_BYTES_MAX {
@@ -147,10 +149,14 @@ impl Trial {
             self.stock_bytes += request.len() + size_of::<Step>();
             self.stock_steps.push(Step::Command(request));
         }
+        let take = self.takes.as_ref().and_then(|_| command.stock_drawn(&call.args));
         let reply = call.run(executor, locked, Some(&self.precedents));
         self.is_short |=
             is_short(&reply) || (reply.is_error() && command.may_concern_stock() && !command.is_of_stock());
-        reply
+        match self.takes.as_mut().zip(take) {
+            Some((takes, (key, amount))) => takes.judge(key, amount, reply),
+            None => reply,
+        }
     }
 
     pub fn publish(&mut self, publication: Publication) -> Result<(), Reply> {

@@ -154,22 +154,29 @@ impl Command {
         // For each key: the most that has been drawn at any point, and how much is drawn now.
         let (mut drawn, mut needs) = (BTreeMap::<_, (i64, i64)>::new(), Vec::new());
         for (command, args) in calls {
-            let (key, step) = match (command.name, args) {
-                ("stock.take", [_, key, text]) | ("stock.give", [_, key, _, text]) => (key, integer(text)),
-                ("stock.add", [_, key, text]) => (key, integer(text).map(|amount| -amount.max(0))),
-                _ => {
-                    let deleted = args.iter().skip(1).filter(|key| command.is_deletion() && too_much(key).is_none());
-                    needs.extend(deleted.map(|key| (*key, Need::WholeShare)));
-                    continue;
-                }
+            let Some((key, step)) = command.stock_drawn(args) else {
+                let deleted = args.iter().skip(1).filter(|key| command.is_deletion() && too_much(key).is_none());
+                needs.extend(deleted.map(|key| (*key, Need::WholeShare)));
+                continue;
             };
-            let (most, now) = drawn.entry(*key).or_default();
-            let next = now.saturating_add(step.unwrap_or(0));
+            let (most, now) = drawn.entry(key).or_default();
+            let next = now.saturating_add(step);
             if too_much(key).is_none_or(|limit| i128::from(next) < limit.into()) {
                 (*most, *now) = (next.max(*most), next);
             }
         }
         let drawn = drawn.into_iter().filter(|(_, (most, _))| *most > 0);
         drawn.map(|(key, (most, _))| (key, Need::Amount(most.unsigned_abs()))).chain(needs).collect()
+    }
+
+    /// The key, and by how much the command lowers this cell's share of it.
+    pub fn stock_drawn<'a>(&self, args: &[&'a [u8]]) -> Option<(&'a [u8], i64)> {
+        match (self.name, args) {
+            ("stock.take", [_, key, text]) | ("stock.give", [_, key, _, text]) => {
+                Some((key, integer(text).unwrap_or(0)))
+            }
+            ("stock.add", [_, key, text]) => Some((key, -integer(text).unwrap_or(0).max(0))),
+            _ => None,
+        }
     }
 }
