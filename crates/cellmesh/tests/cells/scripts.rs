@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, Shape, command, render};
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, ReplyExt, Shape, command, render};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout};
 
@@ -171,6 +171,41 @@ async fn the_time_never_goes_back_between_scripts_that_find_their_key() -> Resul
     }
     clients.join_all().await.into_iter().collect::<Result<()>>()?;
     assert_eq!(cluster.run("core-1", "EXISTS {t}time").await?, "1");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_that_names_a_key_by_the_time_reads_no_later_time_of_a_client_or_a_stream() -> Result<()> {
+    const START: &str = "local time = redis.call('TIME') for i = 1, 30000 do end
+        redis.call('SET', KEYS[1] .. table.concat(time, '.'), 1)";
+    const OF_CLIENT: &str = "return time[1] * 1e6 + time[2] >= tonumber(redis.call('GET', KEYS[1]) or 0)";
+    const OF_STREAM: &str = "local last = redis.call('XREVRANGE', KEYS[1], '+', '-', 'COUNT', 1)[1] or {'0'}
+        return time[1] * 1e3 + time[2] / 1e3 >= tonumber(last[1]:match('%d+'))";
+    let cluster = Cluster::start(plan(1, 0)).await?;
+    for (key, end) in [("{t}time", OF_CLIENT), ("{t}log", OF_STREAM)] {
+        let (mut writer, mut client) = (cluster.connect("core-1").await?, cluster.connect("core-1").await?);
+        let writing = async {
+            loop {
+                let write = match end {
+                    OF_STREAM => command!["XADD", key, "*", "f", "v"],
+                    _ => {
+                        let time = writer.run("TIME").await?;
+                        let parts = time.elements()?;
+                        command!["SET", key, parts[0].number()? * 1_000_000 + parts[1].number()?]
+                    }
+                };
+                writer.run(write).await?;
+            }
+        };
+        let calling = async {
+            for _ in 0..300 {
+                let reply = client.show(command!["EVAL", format!("{START} {end}"), 1, key]).await?;
+                anyhow::ensure!(reply == "1" || reply.starts_with("BEHIND"), "{key}: {reply}");
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! { ended = writing => ended, ended = calling => ended }?;
+    }
     Ok(())
 }
 

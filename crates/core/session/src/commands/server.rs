@@ -19,7 +19,7 @@ pub(super) fn mode(session: &Session) -> &'static str {
 }
 
 pub(super) fn time(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
-    Ok(session.service.executor.next_moment(now).time().into())
+    Ok(session.service.executor.tell_time(now).into())
 }
 
 /// `MEMORY USAGE` is `KEY.SIZE`, so that it works for a key that another cell has.

@@ -25,13 +25,16 @@ pub(crate) struct Moment {
 pub(crate) struct Moments {
     last_us: AtomicU64,
     count: AtomicU64,
+    /// The count when a client was last told the time. It may have stored that anywhere.
+    told: AtomicU64,
     /// For some keys, the count when a script that had read the time last ended with one of them locked.
     stamps: Box<[AtomicU64]>,
 }
 
 impl Default for Moments {
     fn default() -> Self {
-        Self { last_us: 0.into(), count: 0.into(), stamps: (0..TURNS * STAMPS_PER_TURN).map(|_| 0.into()).collect() }
+        let stamps = (0..TURNS * STAMPS_PER_TURN).map(|_| 0.into()).collect();
+        Self { last_us: 0.into(), count: 0.into(), told: 0.into(), stamps }
     }
 }
 
@@ -45,6 +48,18 @@ impl Moments {
         let (Ok(last) | Err(last)) =
             self.last_us.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |it| Some(after(it)));
         Moment { unix_us: after(last), number, seed: xxh3_64_with_seed(&number.to_le_bytes(), actor.0) }
+    }
+
+    /// The same for a client.
+    pub fn tell(&self, actor: Actor, now: Now) -> Moment {
+        let moment = self.next(actor, now);
+        self.told.fetch_max(self.count.load(Ordering::SeqCst), Ordering::SeqCst);
+        moment
+    }
+
+    /// Whether a client has been told a later time.
+    pub fn has_told_later(&self, moment: Moment) -> bool {
+        self.told.load(Ordering::SeqCst) > moment.number
     }
 
     /// Notes that this key, which is still locked, may show any moment that has been drawn.
@@ -66,6 +81,20 @@ impl Moment {
     /// Takes the time of a later one, and keeps its seed.
     pub fn move_to(&mut self, later: Self) {
         *self = Self { seed: self.seed, ..later };
+    }
+
+    /// Whether the reply of a stream's command has an id that was made after it, up to this time.
+    pub fn precedes_id_in(self, reply: &Reply, now_ms: u64) -> bool {
+        let time_of = |id: &[u8]| {
+            let (time_ms, sequence) = str::from_utf8(id).ok()?.split_once('-')?;
+            sequence.parse::<u64>().and(time_ms.parse::<u64>()).ok()
+        };
+        let precedes = |reply| self.precedes_id_in(reply, now_ms);
+        match reply {
+            Reply::Bulk(id) => time_of(id).is_some_and(|time_ms| self.unix_us / 1000 < time_ms && time_ms <= now_ms),
+            Reply::Map(pairs) => pairs.iter().any(|(_, value)| precedes(value)),
+            other => other.as_list().unwrap_or_default().iter().any(precedes),
+        }
     }
 
     /// The reply of `TIME`.

@@ -34,6 +34,8 @@ const LEAP_FACTOR: usize = 8;
 /// After this part of its time it borrows all that it may ever need, since another try would cost it too much of the rest.
 const RETRIED_TIME_DIVISOR: u32 = 20;
 
+const OVERTAKEN: &str = "BEHIND the script was undone, since it has read an entry that is later than its TIME";
+
 struct Surroundings<'a, 'b, 'c, 'd> {
     executor: &'a Executor,
     caller: Caller<'a>,
@@ -51,6 +53,8 @@ struct Surroundings<'a, 'b, 'c, 'd> {
     /// The uptime at which the search for more of those ends.
     searches_until: Duration,
     has_foreign_key: bool,
+    /// Whether it has read an entry that was added after the time that it keeps.
+    is_overtaken: bool,
     /// What it may allocate.
     room_bytes: usize,
     has_run_long: bool,
@@ -90,6 +94,7 @@ impl Program {
             missing,
             searches_until: Duration::MAX,
             has_foreign_key,
+            is_overtaken: false,
             room_bytes: FREE_BYTES,
             has_run_long: false,
             unwinding,
@@ -110,6 +115,7 @@ impl Program {
             // What it did after a missing key may come from an old value of that.
             _ if !host.missing.is_empty() => None,
             _ if host.has_foreign_key => Some(FOREIGN_KEY.into()),
+            _ if host.is_overtaken => Some(OVERTAKEN.into()),
             Ok(reply) => {
                 host.trial.end_program(executor, host.locked);
                 return Some(reply);
@@ -199,7 +205,13 @@ impl Surroundings<'_, '_, '_, '_> {
             false if self.locked.is_empty() => None,
             false => self.glimpse(&call, &missing),
         }));
-        Ok(outcome.map_err(|cause| self.unwinding = Some(cause)).ok().flatten())
+        let reply = outcome.map_err(|cause| self.unwinding = Some(cause)).ok().flatten();
+        let reads = command.reads(args) && command.name != "xadd";
+        self.trial.has_read_keys |= reads;
+        if let Some(reply) = reply.as_ref().filter(|_| reads && self.trial.keeps_time && command.group() == "stream") {
+            self.is_overtaken |= self.moment.precedes_id_in(reply, self.executor.present(self.now).unix_ms);
+        }
+        Ok(reply)
     }
 
     /// Runs a command of which these keys are not locked.

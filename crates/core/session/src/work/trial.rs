@@ -54,6 +54,12 @@ impl Turns {
     fn let_overtaken_pass(&self, key: &[u8]) {
         self.at(key).1.load(Ordering::Relaxed).then(|| drop(self.take(key)));
     }
+
+    pub(super) fn let_all_overtaken_pass(&self) {
+        for (lock, _) in self.0.iter().filter(|(_, holds_all_back)| holds_all_back.load(Ordering::Relaxed)) {
+            drop(lock.lock());
+        }
+    }
 }
 
 impl Drop for Turn<'_> {
@@ -80,6 +86,9 @@ pub(super) struct Trial {
     /// How often those have been given a later time.
     moved_count: usize,
     pub has_read_time: bool,
+    /// Whether the present try keeps an earlier one's time, and whether any has read a key.
+    pub keeps_time: bool,
+    pub has_read_keys: bool,
     /// How many programs there are, and how many of them the present try has begun.
     program_count: usize,
     begun_count: usize,
@@ -119,15 +128,18 @@ impl Trial {
     /// The moment of the program that begins now.
     ///
     /// The keys were free between two tries, and must not show a later time than its own. So the second try has a new one. A program
-    /// that needs more tries may name keys by the time, and keeps it unless another script has read a later one at its keys.
+    /// that needs more tries may name keys by the time, and keeps it unless its keys may show a later one: another script's, or
+    /// a client's.
     pub fn begin_program(&mut self, executor: &Executor, locked: &Locked, now: Now) -> Moment {
-        if let (0, Some(&first)) = (self.begun_count, self.moments.first())
-            && (self.moved_count == 0
-                || !self.has_read_time
-                || locked.keys().any(|key| executor.moments.is_overtaken(first, key)))
-        {
-            self.moved_count += usize::from(self.has_read_time);
-            self.moments.iter_mut().for_each(|moment| moment.move_to(executor.next_moment(now)));
+        if let (0, Some(&first)) = (self.begun_count, self.moments.first()) {
+            self.keeps_time = self.moved_count > 0
+                && self.has_read_time
+                && !(self.has_read_keys && executor.moments.has_told_later(first))
+                && !locked.keys().any(|key| executor.moments.is_overtaken(first, key));
+            if !self.keeps_time {
+                self.moved_count += usize::from(self.has_read_time);
+                self.moments.iter_mut().for_each(|moment| moment.move_to(executor.next_moment(now)));
+            }
         }
         self.begun_count += 1;
         self.moments.resize_with(self.moments.len().max(self.begun_count), || executor.next_moment(now));
