@@ -17,8 +17,13 @@ Both producers have then been told that their job is number 1, and `queue:1` can
 | Have `INCR` give each cell numbers of its own | It would no longer be the count, which rate limits and tallies read. |
 | Renumber at the merge | The store cannot tell which bytes of other keys are that number, and the producer has it already. |
 | Run the ship's scripts again at the merge | Their replies would differ from those already given. |
+| Undo a script that names a key by its `INCR`'s reply, and run it again with a random number | The reply would be false: it is neither the count nor what `GET` then gives. A script that also compares it with a limit would go wrong in silence. |
+| Make that reply true, by adding a random amount | The counter would no longer be the sum of its increments. |
+| Refuse only such a script, where the cell decides by itself | It is truthful, but a dark ship could then add no job, also when no other cell adds any. A dark cell must take writes to what it holds. |
+| Send such a script to the leader while the ship is linked | It ends only the collisions within a window of sync. Those in the dark are the ones that were found, and a held write would wait for a link. |
+| Keep both hashes, and show the loser under a new number | The queue has the old number twice, and only the library knows what that element means. |
 
-These were weighed on paper, and none was built.
+These were weighed on paper, the last five after 0.7.0, and none was built. The two histories leave only a false reply or a refusal.
 
 **What works.** A `jobId` of the producer's own, as `docs/libraries.md` says.
 
