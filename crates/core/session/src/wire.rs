@@ -70,6 +70,8 @@ pub(crate) enum Work {
     Has(Vector, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Position>),
     /// From protocol 8 on: writes of the asking cell that it is about to show to cluster clients, though no other home has them: a `()`.
     Notice(Box<Knowledge>),
+    /// From protocol 8 on: what it has written at each of these counters, once it has that write of its deadline: a `Vec<Vector>`.
+    Stragglers(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -140,6 +140,12 @@ impl Command {
         }
     }
 
+    /// Whether it is `EXPIRE` or its like.
+    #[inline]
+    pub fn sets_deadline(&self) -> bool {
+        matches!(self.depends, Depends::By(Condition::OnDeadline))
+    }
+
     /// Whether it counts a collection's members. A transaction that also writes may be finding out whether it is the last.
     pub fn counts_members(&self) -> bool {
         ["scard", "zcard", "zcount", "zlexcount", "hlen", "llen", "xlen", "json.arrlen", "json.objlen"]

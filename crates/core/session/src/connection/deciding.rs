@@ -69,7 +69,10 @@ impl Session {
     #[inline]
     pub(super) fn deliver_own(&mut self, ticket: Ticket, (outcome, decision): (Outcome, Option<Box<Decision>>)) {
         match decision {
-            Some(decision) => self.deciding.unconfirmed.push(decision, (ticket, outcome)),
+            Some(mut decision) => {
+                decision.await_stragglers_until(self.deadline.due_at(self.turn_began_at));
+                self.deciding.unconfirmed.push(decision, (ticket, outcome));
+            }
             None => self.deliver(ticket, outcome),
         }
     }

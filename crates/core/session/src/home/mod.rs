@@ -430,7 +430,7 @@ impl Home {
             _ => None,
         };
         let batch = match led.as_ref().map_or(&run.work, |(work, _layout)| work) {
-            Work::Command(request) | Work::Read(request, _) => {
+            Work::Command(request) | Work::Read(request, _) if executor.counters_to_end(&run.work, now).is_empty() => {
                 let is_fetched = || keys.iter().any(|key| !executor.ahead.knowledge_of(key).is_empty());
                 let was_fetched = is_fetched();
                 let ran = executor.run_request(request, matches!(run.work, Work::Read(..)), caller, now)?;
@@ -494,7 +494,7 @@ impl Home {
                 })
             }
             // They show no key, so they pass the answers that wait for a slow disk.
-            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_) | Work::Notice(_)) => {
+            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_) | Work::Notice(_) | Work::Stragglers(_)) => {
                 let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
                 self.lease_answer_count += 1;
                 add(executor, (&mut batches.prompt, run.number), (ran, None), |reply, message| {
@@ -550,7 +550,8 @@ impl Home {
                     return Err(Stop::Busy);
                 }
                 let mut ran = ran?;
-                if let Some(decision) = ran.decision.take() {
+                if let Some(mut decision) = ran.decision.take() {
+                    decision.await_stragglers_until(if run.may_wait { Inbox::due_at(asked, run) } else { now.uptime });
                     self.unconfirmed.push(decision, (run.number, run.session, keys, ran));
                     return Ok(());
                 }
@@ -586,7 +587,7 @@ impl Home {
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
     matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
-        || matches!(work, Work::Rivals(..) | Work::SharedOut(_) | Work::Notice(_))
+        || matches!(work, Work::Rivals(..) | Work::SharedOut(_) | Work::Notice(_) | Work::Stragglers(_))
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

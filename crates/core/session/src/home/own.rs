@@ -9,12 +9,14 @@ use cellmesh_replica::Lsn;
 
 use super::Home;
 use crate::Service;
+use crate::work::Roundup;
 
 /// Runs the requests that must first wait for this cell's replica to have what their sessions have seen elsewhere.
 pub struct OwnHome {
     home: Home,
     /// For each kind of ask that it takes, whether that is walks.
     kinds: &'static [bool],
+    roundup: Roundup,
 }
 
 impl OwnHome {
@@ -30,7 +32,7 @@ impl OwnHome {
 
     fn of_kinds(service: Arc<Service>, kinds: &'static [bool]) -> Self {
         let (cell, tier) = (service.executor.cell.clone(), service.executor.tier);
-        Self { home: Home { is_own: true, ..Home::new(service, cell, tier) }, kinds }
+        Self { home: Home { is_own: true, ..Home::new(service, cell, tier) }, kinds, roundup: Roundup::default() }
     }
 
     /// Runs requests, and passes on the answers that may go. It may read the disk.
@@ -42,7 +44,9 @@ impl OwnHome {
                 self.home.handle_asks(&message, now).expect("a cell understands its own requests");
             }
         }
-        let wake_at = self.home.poll(waker, now);
+        let look_at =
+            if self.kinds.contains(&false) { self.roundup.poll(&self.home.service, waker, now) } else { None };
+        let wake_at = self.home.poll(waker, now).into_iter().chain(look_at).min();
         if self.answer(now) && !self.home.wants_input() { Some(now.uptime) } else { wake_at }
     }
 

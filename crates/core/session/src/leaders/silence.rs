@@ -61,6 +61,10 @@ impl Silence {
         self.answered_at = Some(self.run_time);
     }
 
+    pub fn round_trip_if_heard(&self, cell: &CellId) -> Option<Duration> {
+        (self.since.get(cell) == Some(&None)).then(|| self.round_trips.get(cell).copied().unwrap_or_default())
+    }
+
     /// The round trip to a cell, unless it is short.
     pub(super) fn long_round_trip(&self, cell: &CellId) -> Option<Duration> {
         self.round_trips.get(cell).copied().filter(|it| *it > ROUND_TRIP_SHORT)

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::world::{FIELD, World};
+use itertools::iproduct;
+
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -26,14 +28,113 @@ fn after_the_deadline(world: &mut World, cells: [&str; 2]) -> [String; 2] {
     cells.map(|cell| world.run_at(cell, "GET {own}hits"))
 }
 
-/// See `journal/bugs/found-tclients-7-a-rate-limit-loses-its-deadline.md`.
+const FORMS: [(&str, &str); 5] = [
+    ("EXPIRE KEY 20", "1"),
+    ("PEXPIRE KEY 20000 NX", "1"),
+    ("MESH ONCE KEY EXPIRE KEY 20", "1"),
+    ("MULTI; EXPIRE KEY 20; EXEC", "OK; QUEUED; [1]"),
+    ("INCRBY KEY 0; INCRBY KEY 0; INCRBY KEY 0; EXPIRE KEY 20", ""),
+];
+
 #[test]
-#[should_panic(expected = "the counter has no deadline")]
 fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
-    let mut world = World::new();
-    let homes = world.homes("{own}");
-    count_across_a_deadline(&mut world, homes);
-    assert_eq!(after_the_deadline(&mut world, homes), ["nil"; 2], "the counter has no deadline");
+    for copies in [2, 3] {
+        let (mut world, mut keys) = (World::meshed(copies), Vec::new());
+        // The other cells count from a little before the deadline is set until after that is answered.
+        for (first, (form, expected), lead, count) in iproduct!(CORES, FORMS, [0, 3], [1, 12]) {
+            let key = format!("hits{}", keys.len());
+            assert_eq!(world.run_at(first, &format!("INCR {key}")), "1");
+            world.pass(SECOND / 2);
+            let (setter, others) = (world.connect(first), CORES.map(|cell| world.connect(cell)));
+            for step in 0..count.max(lead + 1) {
+                others.iter().filter(|_| step < count).for_each(|client| world.send(*client, &format!("INCR {key}")));
+                if step == lead {
+                    world.send(setter, &form.replace("KEY", &key));
+                }
+                world.step();
+            }
+            let (began_at, reply) = (world.sim.now, world.receive(setter, form.split(';').count()));
+            assert!(reply.ends_with(expected) && !reply.contains('-'), "{reply}");
+            assert!(world.sim.now <= began_at + STEP * 20, "{form} took {:?}", world.sim.now - began_at);
+            keys.push(key);
+        }
+        world.pass(SECOND * 22);
+        for (cell, key) in iproduct!(CORES, &keys) {
+            assert_eq!(world.run_at(cell, &format!("GET {key}")), "nil", "{key} has no deadline at {cell}");
+        }
+    }
+}
+
+#[test]
+fn a_counter_keeps_a_deadline_if_several_depots_have_counted_its_first() {
+    let (mut world, mut keys) = (World::meshed(3), Vec::new());
+    for (first, second, third) in iproduct!([0, 8], [0, 1, 2, 3, 5, 8, 20], [0, 2, 6, 21]) {
+        let (key, clients) = (format!("hits{}", keys.len()), CORES.map(|cell| [(); 2].map(|()| world.connect(cell))));
+        clients.iter().for_each(|[setter, _]| world.send(*setter, &format!("INCR {key}")));
+        for step in 0..=first.max(second).max(third) {
+            for ([setter, other], due) in clients.into_iter().zip([first, second, third]) {
+                if step == due {
+                    world.send(setter, &format!("EXPIRE {key} 20"));
+                }
+                world.send(other, &format!("INCR {key}"));
+            }
+            world.step();
+        }
+        clients.into_iter().for_each(|[setter, _]| assert_eq!(world.receive(setter, 2), "1; 1"));
+        keys.push(key);
+    }
+    world.pass(SECOND * 22);
+    keys.retain(|key| CORES.map(|cell| world.run_at(cell, &format!("GET {key}"))) != ["nil"; 3]);
+    assert_eq!(keys, [""; 0], "these have no deadline");
+}
+
+#[test]
+fn a_first_deadline_is_not_refused_beside_a_silent_home_whose_increment_outlives_it() {
+    let homes @ [first, second] = World::meshed(2).homes("{own}");
+    for (cell, pause) in iproduct!([first, core_besides(homes)], [SECOND * 2, SECOND * 10]) {
+        let mut world = World::meshed(2);
+        world.cut(second, &[core_besides(homes), FIELD]);
+        world.pass(SECOND * 10);
+        assert_eq!(world.run_at(cell, "INCR {own}hits"), "1");
+        world.pass(SECOND);
+        world.cut(second, &[first, core_besides(homes), FIELD]);
+        assert_eq!(world.run_at(second, "INCR {own}hits"), "2");
+        let began_at = world.sim.now;
+        assert_eq!(world.run_at(cell, "EXPIRE {own}hits 20"), "1");
+        assert!(world.sim.now < began_at + SECOND * 3 / 4);
+        world.pass(pause);
+        world.cut(second, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(CORES.map(|cell| world.run_at(cell, "GET {own}hits")), ["1"; 3]);
+    }
+}
+
+#[test]
+fn what_a_linked_home_was_told_to_keep_outlives_the_deadline() {
+    for (command, left) in
+        [("PERSIST {own}hits", "2"), ("SET {own}hits 7; INCR {own}hits", "8"), ("DEL {own}hits; INCR {own}hits", "1")]
+    {
+        let mut world = World::meshed(2);
+        let [first, second] = world.homes("{own}");
+        assert_eq!(world.run_at(first, "INCR {own}hits"), "1");
+        world.pass(SECOND);
+        let other = world.connect(second);
+        world.send(other, &format!("INCR {{own}}hits; {command}"));
+        assert_eq!(world.run_at(first, "EXPIRE {own}hits 20"), "1");
+        world.pass(SECOND * 22);
+        assert_eq!(CORES.map(|cell| world.run_at(cell, "GET {own}hits")), [left; 3], "{command}");
+    }
+}
+
+#[test]
+fn a_pipeline_of_first_deadlines_shares_its_round_trip_and_a_later_deadline_waits_for_none() {
+    let mut world = World::meshed(3);
+    let pipeline = Vec::from_iter((0..200).map(|key| format!("INCR k{key}; EXPIRE k{key} 20"))).join(";");
+    for steps_max in [20, 4] {
+        let began_at = world.sim.now;
+        assert!(!world.run_at("a", &pipeline).contains('-'));
+        assert!(world.sim.now <= began_at + STEP * steps_max, "{:?}", world.sim.now - began_at);
+    }
 }
 
 #[test]

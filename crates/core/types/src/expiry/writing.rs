@@ -114,7 +114,7 @@ pub(crate) fn claim_until(key: &mut dyn Key, write: Dot, end_ms: u64) {
 }
 
 /// A write is under each running life that ends by then. If none ends just then, it shares the claims that do.
-fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
+pub(super) fn terms_under(expiry: &Expiry, end_ms: u64, clock_ms: u64) -> Terms {
     let is_under = |life: &&Record| life.end_ms == end_ms || expiry.end_ms(life.dot) <= end_ms;
     // A life that is spent may be deleted at any time, so none is named.
     let lives = || {

@@ -33,7 +33,7 @@ pub(crate) use read::{Number, sum};
 pub(crate) use stubs::{OwnStub, carried_over};
 pub(crate) use ties::{Ties, tieable, tied};
 pub(crate) use voids::{Increment, Point, Terms, Void, add_voids, made_sure};
-pub(crate) use write::{anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset};
+pub(crate) use write::{anchors_at_end, edit, expire, has_unmarked_run, increment, increment_all, mark, reset, runs};
 
 /// The place of a unit's only number.
 pub(crate) const WHOLE_UNIT: &[u8] = b"";

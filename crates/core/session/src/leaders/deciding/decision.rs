@@ -17,7 +17,7 @@ use super::doubts::Pending;
 use super::express::Writes;
 use super::lease::{Reach, Seat};
 use super::{Mandate, byte_of};
-use crate::work::Executor;
+use crate::work::{Executor, StragglerWait};
 
 /// Once a decision has waited this long and two round trips for its copy, no other begins. Those can still be refused.
 const COPY_TIME: Duration = Duration::from_millis(400);
@@ -25,8 +25,10 @@ const COPY_TIME: Duration = Duration::from_millis(400);
 const SYNC_TIME: Duration = Duration::from_millis(100);
 const UNCONFIRMED: &[u8] = b"-UNCERTAIN the command ran, but the key's other homes have not confirmed it in time\r\n";
 
-/// A write that has run under a lease.
+/// A write that has run under a lease, or that waits for stragglers.
+#[derive(Default)]
 pub(crate) struct Decision {
+    stragglers: Option<StragglerWait>,
     seats: SmallVec<[Arc<Seat>; 1]>,
     /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
@@ -90,6 +92,7 @@ impl Mandate {
             writes
         });
         Some(Box::new(Decision {
+            stragglers: None,
             _joined: several.collect(),
             seats,
             uncopied,
@@ -143,6 +146,23 @@ impl Executor {
 }
 
 impl Decision {
+    pub fn with_stragglers(decision: Option<Box<Self>>, wait: StragglerWait) -> Box<Self> {
+        Box::new(Self { stragglers: Some(wait), ..*decision.unwrap_or_default() })
+    }
+
+    /// No reply is refused for those.
+    pub fn await_stragglers_until(&mut self, uptime: Duration) {
+        self.stragglers.iter_mut().for_each(|wait| wait.until = wait.until.min(uptime));
+    }
+
+    /// Whether they hold it up.
+    fn awaits_stragglers(&mut self, now: Now) -> bool {
+        if let Some(lsn) = self.stragglers.as_ref().and_then(|wait| wait.poll(now.uptime)) {
+            (self.stragglers, self.lsn) = (None, self.lsn.max(lsn));
+        }
+        self.stragglers.is_some()
+    }
+
     /// Has all its keys go by express, once it is time. That does not wait for the decisions before it.
     #[inline]
     fn hasten(&mut self, now: Now) {
@@ -199,6 +219,13 @@ impl<T> Unconfirmed<T> {
         for _ in 0..self.0.len() {
             let Some((mut decision, reply)) = self.0.pop_front() else { break };
             decision.hasten(now);
+            if decision.awaits_stragglers(now) {
+                self.0.push_back((decision, reply));
+                continue;
+            } else if decision.seats.is_empty() {
+                due.push((reply, Ok(decision.lsn)));
+                continue;
+            }
             // Decisions under one lease are confirmed in order.
             let seat = Arc::as_ptr(&decision.seats[0]);
             if waiting.contains(&seat) {
