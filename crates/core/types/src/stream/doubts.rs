@@ -49,8 +49,14 @@ impl Progress {
     /// Takes back the entries whose deliveries a deletion may have removed.
     #[cold]
     pub(super) fn take_back_doubted(&mut self, stored: &mut dyn Key, group: &[u8], birth: &Birth) {
+        let spans = self.annex.pending.clone().unwrap_or_else(|| vec![[Id::MIN, Id::MAX]]);
+        self.take_back_in(stored, group, birth, &spans);
+    }
+
+    /// Takes back the entries in these spans of ids that it was given and has no delivery of.
+    pub(super) fn take_back_in(&mut self, stored: &mut dyn Key, group: &[u8], birth: &Birth, spans: &[[Id; 2]]) {
         let mut doubted = Stretches::default();
-        for [first, last] in self.annex.pending.as_deref().unwrap_or(&[[Id::MIN, Id::MAX]]) {
+        for [first, last] in spans {
             let before = first.previous().map(|id| tickets::up_to(stored, id)).unwrap_or_default();
             doubted = doubted.with(&tickets::up_to(stored, *last).without(&before));
         }

@@ -178,6 +178,7 @@ impl<'a> Group<'a> {
     /// The same with one more side, which is not stored.
     pub(super) fn open_beside(entry: &mut Entry, name: &'a [u8], side: Option<Progress>) -> Option<Self> {
         let (mut group, rulings) = Self::judge(entry, name, side)?;
+        group.note_dropped(entry, &rulings);
         entry.set_deleting(true);
         for (id, mut staying) in rulings {
             let name = group.pending_name(id);
@@ -207,8 +208,10 @@ impl<'a> Group<'a> {
         let birth = layout::read(entry.shown(), &Role::Birth.name(name)).into_iter().reduce(Birth::joined)?;
         let stored = entry.stored();
         let versions = stored.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
+        let mut dropped = Vec::new();
         let sides = versions.iter().filter_map(|version| {
             let mut progress: Progress = payload::decode(version)?;
+            dropped.extend(progress.dropped.iter().cloned());
             progress.readers.insert(version.dot.actor, version.dot.sequence);
             Some(progress).filter(|progress| !progress.births.is_disjoint(&birth.names))
         });
@@ -216,7 +219,11 @@ impl<'a> Group<'a> {
         let mut sides = sides.chain(side).collect_vec();
         let mut is_settled = is_stored && versions.len() == 1 && sides.len() == 1;
         let may_annex = stored.allows(V7) || birth.annex.is_used() || sides.iter().any(|side| side.annex.is_used());
+        dropped = dropped.into_iter().sorted().dedup().collect();
         for side in &mut sides {
+            if !is_settled {
+                side.take_back_dropped(stored, name, &birth, &dropped);
+            }
             if !birth.annex.revivals.is_subset(&side.births) {
                 side.take_back_doubted(stored, name, &birth);
                 is_settled = false;
@@ -227,7 +234,9 @@ impl<'a> Group<'a> {
             }
         }
         let mut rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
-        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| Progress::joined(stored, &birth, &sides));
+        let joined =
+            |sides: &[Progress]| Progress { dropped: Annex(dropped), ..Progress::joined(stored, &birth, sides) };
+        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| joined(&sides));
         let (mut acknowledged, mut expired_consumers) = Default::default();
         if !birth.annex.is_clean && entry.has_expired_data() {
             let consumers = entry.expired_dependents(&Role::Consumer.name_in(name, b""));
@@ -365,7 +374,11 @@ impl<'a> Group<'a> {
     pub(super) fn encoded_progress(&self) -> Blob {
         match self.may_annex {
             true => payload::encode(&self.progress),
-            false => payload::encode(&Progress { annex: Annex::default(), ..self.progress.clone() }),
+            false => payload::encode(&Progress {
+                annex: Annex::default(),
+                dropped: Annex::default(),
+                ..self.progress.clone()
+            }),
         }
     }
 

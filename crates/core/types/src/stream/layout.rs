@@ -98,7 +98,7 @@ pub(crate) fn consumer_prefix(group: &[u8], consumer: &[u8]) -> Buffer {
     postcard::to_io(&(BY_CONSUMER, group, consumer), Buffer::new()).expect("memory takes any write")
 }
 
-/// What protocol 7 has added at the end of a record. It takes no bytes while it has its default, which it must keep until that
+/// What a later protocol has added at the end of a record. It takes no bytes while it has its default, which it must keep until that
 /// protocol is allowed.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Annex<T>(pub T);

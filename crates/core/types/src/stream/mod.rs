@@ -7,6 +7,7 @@
 pub(crate) mod backlog;
 pub(crate) mod bridges;
 mod doubts;
+mod dropped;
 pub(crate) mod entries;
 pub(crate) mod group;
 pub(crate) mod id;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{Actor, Key};
 use serde::{Deserialize, Serialize};
 
+use super::dropped::Dropped;
 use super::id::Id;
 use super::lanes::Marks;
 use super::layout::Annex;
@@ -90,6 +91,8 @@ pub(crate) struct Progress {
     pub(super) skipped: Option<(Id, Id)>,
     pub read_count: Option<u64>,
     pub(super) annex: Annex<Exceptions>,
+    /// From protocol 8 on. Only a progress that was [joined](Self::joined) has any, and that always has the annex before it.
+    pub(super) dropped: Annex<Vec<Dropped>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -245,3 +245,27 @@ fn a_group_from_before_the_upgrade_that_outlives_a_deadline_keeps_its_own_delive
         assert_eq!(cells[0].run("XPENDING s g"), "[1, 1-0, 1-0, [[c, 1]]]", "{taking} at {taker}, {meanwhile}");
     }
 }
+
+#[test]
+fn an_entry_whose_delivery_a_new_group_has_dropped_is_not_lost_when_a_third_cell_unites_the_groups() {
+    for does_new_group_read in [false, true] {
+        let mut cells = sites::<3>();
+        let [reader, remaker, third] = &mut cells;
+        run(remaker, "XGROUP CREATE s g 0 MKSTREAM");
+        reader.hear(remaker);
+        run(reader, "XADD s 1 n first; XREADGROUP GROUP g c STREAMS s >");
+        run(remaker, "XGROUP DESTROY s g; XGROUP CREATE s g 0");
+        run(third, "XGROUP CREATE s g 0 MKSTREAM");
+        remaker.hear(reader);
+        run(remaker, if does_new_group_read { "XREADGROUP GROUP g d STREAMS s >" } else { "XACK s g 9" });
+        reader.hear(third);
+        run(reader, "XADD s 2 n second; XREADGROUP GROUP g c STREAMS s >");
+        merge_all(&mut cells);
+        read_all(&mut cells[2]);
+        merge_all(&mut cells);
+        assert!(cells[0].run("XPENDING s g").starts_with("[2, 1-0, 2-0"), "{}", cells[0].run("XPENDING s g"));
+        run(&mut cells[0], "XACK s g 1 2");
+        merge_all(&mut cells);
+        cells.iter_mut().for_each(|cell| assert_eq!(read_all(cell), ""));
+    }
+}

@@ -188,12 +188,11 @@ fn the_seeds_that_once_failed_pass() {
 
 /// See `journal/bugs/queues-6-a-dropped-read-passes-for-an-acknowledgement.md`.
 #[test]
-#[should_panic(expected = "nobody has acknowledged 14")]
 fn a_read_that_a_new_group_has_dropped_acknowledges_nothing() {
     run::<streams::Deed>(14_846);
 }
 
-/// The same.
+/// What is left of that bug.
 #[test]
 #[should_panic(expected = "nobody has acknowledged 71")]
 fn a_read_stays_pending_if_a_third_cell_keeps_its_group() {
