@@ -44,6 +44,8 @@ was sent only those that had had their turn. It is now sent the held ones too.
 Seed 312 left a ship's subscriber open. Its uplink had restarted, and took every loss from before its start for a message that it had passed on. It now does so only for what the first depot to link
 had had for 5 s. Closing for all of them would close ships' subscribers at each clean restart.
 
+In seed 356 a depot that had crashed told all others, but not the ships that turned to itself.
+
 ## Left
 
 - A dark ship's own messages are owed to nobody, and its subscribers are owed none.

@@ -9,9 +9,9 @@ use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Dot, Now, Tier};
 use cellmesh_replica::{Note, Replica};
 
-use super::Notifier;
 use super::recent::KEPT_TIME;
 use super::turns::{Point, RUNS_TOLD};
+use super::{Notifier, Publication};
 
 const NOTE: &[u8] = b"notify/ends";
 /// A run's last number is saved once it has published nothing for this long.
@@ -56,9 +56,14 @@ impl Notifier {
             return;
         }
         let has_crashed = self.ends.earlier.iter().any(|(_, at_ms)| at_ms.is_none());
-        for (last, at_ms) in &mut self.ends.earlier {
-            let age_ms = now.unix_ms.saturating_sub(*at_ms.get_or_insert(now.unix_ms)).try_into().unwrap_or(u32::MAX);
-            self.messages.turns.note_ended(last.actor, Point::new(last.sequence, age_ms, now.uptime));
+        self.ends.earlier.iter_mut().for_each(|(_, at_ms)| _ = at_ms.get_or_insert(now.unix_ms));
+        for (last, at_ms) in self.ends.earlier.clone() {
+            let age_ms = at_ms.map_or(0, |at_ms| now.unix_ms.saturating_sub(at_ms)).try_into().unwrap_or(u32::MAX);
+            match last.sequence {
+                // It is kept for the field cells that turn to this one.
+                OPEN => self.take_in((Some(last), age_ms), &Publication::loss(None, ""), None, now),
+                _ => self.messages.turns.note_ended(last.actor, Point::new(last.sequence, age_ms, now.uptime)),
+            }
             if Duration::from_millis(age_ms.into()) < KEPT_TIME {
                 self.messages.passed_at = Some(now.uptime);
             }

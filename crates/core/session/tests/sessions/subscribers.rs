@@ -517,5 +517,5 @@ fn with_no_fault_every_subscriber_gets_every_message_once_and_in_order() {
 
 #[test]
 fn through_faults_a_subscriber_gets_every_message_once_and_in_order_or_is_closed() {
-    seeds().chain([144, 312]).for_each(|seed| publish_at_random(seed, true));
+    seeds().chain([144, 312, 356]).for_each(|seed| publish_at_random(seed, true));
 }
