@@ -58,6 +58,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it is a pop whose client is ready to wait, and has no token by which to get a lost answer again.
     fn is_waiting_pop(&self) -> bool;
 
+    /// Whether it is such a pop, and its replica puts back what it took if no client gets that. No later write need then wait for it.
+    fn is_undone_if_given_up(&self) -> bool;
+
     /// Says whether the home that it is sent to must take the lease from any that comes before it.
     fn set_insisting(&mut self, insists: bool);
 

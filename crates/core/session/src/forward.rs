@@ -141,6 +141,10 @@ impl cellmesh_forward::Work for Work {
             && self.commands().any(|(command, args)| command.is_write && command.blocking(&args).is_some())
     }
 
+    fn is_undone_if_given_up(&self) -> bool {
+        self.script().is_some_and(|script| script.claim().is_some())
+    }
+
     fn hands_out(&self) -> bool {
         // The cell of a program's client does not learn what it has called.
         let may_pop =

@@ -6,7 +6,7 @@ use cellmesh_types::KeyCopy;
 
 use crate::notify;
 use crate::wire::{
-    Account, ChangesPage, Consent, Found, Grant, Held, Holding, Noticed, Page, Recalled, Rivalry, Walks, Work,
+    Account, ChangesPage, Consent, Fate, Found, Grant, Held, Holding, Noticed, Page, Recalled, Rivalry, Walks, Work,
 };
 
 #[test]
@@ -26,6 +26,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Option<Grant>>>("grants")
         .message::<Vec<Held>>("held")
         .message::<Rivalry>("rivalry")
+        .message::<Vec<Fate>>("fates")
         .message::<Option<Walks>>("walks")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")

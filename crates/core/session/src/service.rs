@@ -17,7 +17,7 @@ use crate::connection::Joins;
 use crate::crowd::Crowd;
 use crate::directory::Directory;
 use crate::home::waits::QueueWaits;
-use crate::leaders::{Leases, Rounds};
+use crate::leaders::{Leases, Returns, Rounds};
 use crate::notify::{Lines, Notifier};
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
@@ -51,6 +51,7 @@ pub struct Service {
     pub(crate) lines: Lines,
     notifier: Mutex<Notifier>,
     leases: Mutex<(Leases, Rounds)>,
+    returns: Mutex<Returns>,
     pub(crate) counts: Counts,
     pub(crate) errors: Arc<ErrorCounts>,
     pub(crate) stats: Stats,
@@ -103,6 +104,7 @@ impl Service {
             joins: Joins::default(),
             lines: Lines::default(),
             leases: Mutex::default(),
+            returns: Mutex::default(),
             counts: Counts::default(),
             errors: Arc::default(),
             stats: Stats::default(),
@@ -193,6 +195,7 @@ impl Service {
     /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let leases_at = if self.executor.is_field() { None } else { self.poll_leases(waker, now) };
+        let returns_at = self.returns.lock().poll(self, waker, now);
         let mut transmits = self.forwarder.poll(waker, now);
         let stopping = transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell));
         for cell in stopping {
@@ -202,7 +205,7 @@ impl Service {
             self.bound_answered();
             self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());
         }
-        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).min();
+        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).chain(returns_at).min();
         transmits
     }
 

@@ -72,6 +72,10 @@ pub(crate) enum Work {
     Notice(Box<Knowledge>),
     /// From protocol 8 on: what it has written at each of these counters, once it has that write of its deadline: a `Vec<Vector>`.
     Stragglers(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
+    /// From protocol 8 on: what has become of these [claims](crate::work::Claim) of its clients: a `Vec<Fate>`.
+    Fates(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Ticket>),
+    /// From protocol 8 on: which of these it has taken too, once that is known: an `Option<Vec<bool>>`.
+    Takes(Box<Elements>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +101,27 @@ pub(crate) enum Rivalry {
     None,
     Possible,
     NotYetKnown,
+}
+
+/// What has become of one look of a waiting pop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    Open,
+    /// Its client has had the reply, or its cell has died with that.
+    Given,
+    /// No client will ever get what it has taken.
+    Orphan,
+}
+
+/// What an unconfirmed pop has taken.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Elements {
+    /// The disk that the asked cell had then, if it was a home.
+    pub disk: Option<DiskId>,
+    pub pop: Doubted,
+    /// The hashes of their units' names.
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub elements: Vec<u64>,
 }
 
 /// A key that its leader sends past the link's backlog.
@@ -228,6 +253,8 @@ pub(crate) enum Step {
     Insist,
     /// From protocol 7 on, and with no reply: an earlier write of the connection, which a pushed element may name.
     After(Box<cellmesh_types::Precedent>),
+    /// From protocol 8 on. It comes last, and has no reply. What the script's waiting pop takes is kept until this claim is settled.
+    Claim(Ticket),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

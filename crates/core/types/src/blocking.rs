@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::Blob;
+use cellmesh_resp::Reply;
+use serde::{Deserialize, Serialize};
 
 use crate::commands::streams::reading::{Request, WITH_IDS};
 use crate::failure::{Failure, Outcome};
@@ -79,7 +81,54 @@ impl Look {
     }
 }
 
+/// What puts back the elements of a pop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undoing {
+    /// Where they were.
+    pub key: Blob,
+    /// Whether they came from the right end of a list.
+    is_right: bool,
+    /// In the order in which they were taken, each with its score if it had one.
+    pub elements: Vec<(Blob, Option<Blob>)>,
+}
+
+impl Undoing {
+    /// A command for each element. A member that has been added again meanwhile keeps its new score.
+    pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
+        self.elements.iter().map(|(element, score)| match score {
+            Some(score) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
+            None => vec![if self.is_right { &b"rpush"[..] } else { b"lpush" }, &self.key, element],
+        })
+    }
+}
+
 impl Command {
+    /// Whether it is a pop that waits, and leaves its elements nowhere but in its reply.
+    #[inline]
+    pub fn can_be_undone(&self) -> bool {
+        matches!(self.name, "blpop" | "brpop" | "blmpop" | "bzpopmin" | "bzpopmax" | "bzmpop")
+    }
+
+    /// For such a pop that has found something: what puts that back.
+    pub fn undoing(&self, args: &[&[u8]], reply: &Reply) -> Option<Undoing> {
+        let element = |parts: &[Reply]| match parts {
+            [member, Reply::Double(score)] => Some((Blob::new(member.as_bytes()?), Some(format!("{score:e}").into()))),
+            [element] => Some((Blob::new(element.as_bytes()?), None)),
+            _ => None,
+        };
+        let (key, rest) = reply.as_list().filter(|_| self.can_be_undone())?.split_first()?;
+        let elements = match rest {
+            [Reply::Array(many)] => many
+                .iter()
+                .map(|it| element(it.as_list().unwrap_or(std::slice::from_ref(it))))
+                .collect::<Option<_>>()?,
+            one => vec![element(one)?],
+        };
+        let end = || args.get(self.key_positions(args).last()? + 1);
+        let is_right = self.name == "brpop" || (self.name == "blmpop" && end()?.eq_ignore_ascii_case(b"right"));
+        Some(Undoing { key: Blob::new(key.as_bytes()?), is_right, elements })
+    }
+
     /// How the command waits, if it does and its arguments are right so far. `args` starts with its name, and fits its arity.
     #[inline]
     pub fn blocking(&self, args: &[&[u8]]) -> Option<Blocking> {

@@ -174,6 +174,11 @@ impl<'a> Entry<'a> {
         if was_there {
             self.overwrite(name, b"");
             removal::remove_unit(self, name);
+            if let Some(precedence) = self.precedence
+                && [Kind::List, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
+            {
+                precedence.note_removal(Some(name));
+            }
         }
         was_there
     }
@@ -191,6 +196,9 @@ impl<'a> Entry<'a> {
     /// Removes the key in every type, with its expiry, and says whether it existed.
     pub(crate) fn delete(&mut self) -> bool {
         let existed = self.exists();
+        if let Some(precedence) = self.precedence.filter(|_| existed) {
+            precedence.note_removal(None);
+        }
         if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() {
             self.set_deleting(true);
             if self.survivors.is_some() {

@@ -41,7 +41,7 @@ mod stream;
 pub mod testing;
 mod value;
 
-pub use blocking::{Blocking, Look};
+pub use blocking::{Blocking, Look, Undoing};
 pub use command::{Command, KeyNames, Setting};
 pub use copy::KeyCopy;
 pub use erasure::{ERASURE_UNIT, pledge_some, sweep_some};

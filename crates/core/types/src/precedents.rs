@@ -29,6 +29,9 @@ pub trait Precedence {
     /// Takes those of an element that is popped now.
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>);
 
+    /// Takes the name of a list's or a sorted set's unit that is removed now, or none if their whole key is.
+    fn note_removal(&self, unit: Option<&[u8]>);
+
     /// Shows it a command that has run, with its keys in the order of [`Command::keys`].
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply);
 }

@@ -350,7 +350,7 @@ impl<W: Work> LinkForwarder<W> {
             let Sent::Request(request) = std::mem::replace(sent, Sent::Abandoned(Vec::new(), false)) else {
                 return None;
             };
-            if request.job.is_write {
+            if request.job.is_write && !request.job.work.is_undone_if_given_up() {
                 let (places, work) = (fences::places(&request.job), &request.job.work);
                 let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
                 let (end_ms, is_sum, assignment) =

@@ -18,7 +18,7 @@ use cellmesh_types::{Blocking, Command, Look};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::outwaiting::Outwaiting;
+use super::outwaiting::{Outwaiting, take};
 use super::task::Task;
 use super::{Ending, Next, Port, ReadMode, Session};
 use crate::access::User;
@@ -95,7 +95,7 @@ impl Search {
             let is_parted = command.is_write && !have_same_leaders(&port.service.executor, &job.positions, mode);
             let each = (job.positions.len() > 1).then(|| command.look_at_each_key(&look.args())).flatten();
             let reply =
-                if is_parted && each.is_some() { Err(Failure::CrossSlot) } else { port.run(job).await.into_reply() };
+                if is_parted && each.is_some() { Err(Failure::CrossSlot) } else { take(command, job, port).await };
             if let (Err(Failure::CrossSlot), Some(each)) = (&reply, each) {
                 (*looks, next) = (each, 0);
                 continue;

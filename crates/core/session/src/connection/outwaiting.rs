@@ -1,21 +1,27 @@
 //! Keeps a worker alive when another depot dies. Job libraries end at an error that they do not know, and connect again after a hang-up.
 //!
-//! So a pop that waits also waits through a change of leader. If its answer is lost, its connection closes in place of an error. So does that
+//! So a pop that waits also waits through a change of leader. If its answer is lost it looks again, since its leader then returns what it took.
+//!
+//! A move or a group keeps what it took, so its connection closes in place of an error. So does that
 //! of a transaction by which redis-py only sets and removes, which is how Celery keeps track of jobs. Neither happens if the client might
 //! then send a write again that would do more the second time.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now};
-use cellmesh_types::Command;
+use cellmesh_crdt::{Blob, Now, protocol};
+use cellmesh_types::{Command, Look};
 
 use super::deadline::PAUSE;
 use super::{Ending, Port, Session};
-use crate::forward::{Failure, Outcome};
+use crate::forward::{Failure, Job, Outcome};
+use crate::leaders::is_unconfirmed;
+use crate::work::{Claim, Step, Work};
 
 /// A look that is refused is made again for this long. Even a home that is cut off decides again sooner.
 const CHANGE_TIME_MAX: Duration = Duration::from_secs(7);
+
+const RETURNED: &str = "BEHIND the key's leader has not answered in time, and puts back what this pop has taken";
 
 type Found = Result<Option<Ending>, Failure>;
 
@@ -35,6 +41,35 @@ pub(super) struct Resends {
     is_harmless_transaction: bool,
 }
 
+/// Makes one look. A pop that is decided has a [`Claim`], so that its elements go back unless they are in the reply.
+pub(super) async fn take(command: &Command, mut job: Job, port: &Port) -> Result<Blob, Failure> {
+    let (executor, began_at) = (&port.service.executor, port.now());
+    let can_claim = command.can_be_undone() && executor.replica.allows(protocol::V8);
+    let claim = match &mut job.work {
+        Work::Script(script) if can_claim && script.decided_at.is_some() => {
+            let claim = Claim::open(executor.clone(), &job.positions, began_at);
+            script.steps.push(Step::Claim(claim.ticket));
+            claim
+        }
+        _ => return port.run(job).await.into_reply(),
+    };
+    let reply = port.run(job).await.into_reply();
+    let is_given = match &reply {
+        Ok(reply) if is_unconfirmed(reply) => false,
+        Ok(reply) if reply.starts_with(b"-") || Look::is_nil(reply) => true,
+        // A client that closes its side right after its request may still read, as `nc` does.
+        Ok(_) => {
+            port.outcomes_saved().await.is_ok() && !(port.is_deserted() && port.now().uptime >= began_at.uptime + PAUSE)
+        }
+        Err(failure) => !failure.to_string().starts_with("UNCERTAIN"),
+    };
+    if !is_given {
+        return Err(RETURNED.to_owned().into());
+    }
+    claim.settle();
+    reply
+}
+
 impl Outwaiting {
     /// Says whether to make a look again that began at this uptime, or else what it has come to.
     pub fn judge(self, found: Found, began_at: Duration, port: &Port) -> ControlFlow<Found> {
@@ -48,6 +83,8 @@ impl Outwaiting {
         let ends_session = matches!(found, Err(Failure::OutOfReach | Failure::OwnOutOfReach));
         if has_time && (has_code("BEHIND") || has_code("NOTREADY")) {
             ControlFlow::Continue(())
+        } else if port.is_stopping() && has_code(RETURNED) {
+            ControlFlow::Break(Ok(None))
         } else if self.may_hang_up && (ends_session || has_code("UNCERTAIN")) {
             ControlFlow::Break(Ok(Some(Ending::HangUp)))
         } else {

@@ -71,6 +71,8 @@ struct Exchange {
     /// Whether each job of the present step is a write.
     writes: Vec<bool>,
     repeats: Vec<Repeat>,
+    /// The place in the log that the outcomes so far rest on.
+    lsn: Lsn,
 }
 
 pub(crate) struct Task {
@@ -135,8 +137,10 @@ impl Task {
     }
 
     pub(super) fn deliver(&mut self, index: usize, outcome: Outcome, lsn: Lsn) {
-        if let Some(place) = self.exchange.lock().outcomes.get_mut(index).filter(|place| place.is_none()) {
+        let mut exchange = self.exchange.lock();
+        if let Some(place) = exchange.outcomes.get_mut(index).filter(|place| place.is_none()) {
             (*place, self.basis.lsn) = (Some(outcome), self.basis.lsn.max(lsn));
+            exchange.lsn = self.basis.lsn;
         }
     }
 
@@ -244,6 +248,12 @@ impl Port {
             Poll::Pending
         })
         .await;
+    }
+
+    /// Waits until the disk can hold back no reply that rests on the outcomes so far.
+    pub async fn outcomes_saved(&self) -> Result<(), Failure> {
+        let lsn = self.exchange.lock().lsn;
+        self.synced(lsn).await
     }
 
     /// Waits until the log is on disk up to this place.

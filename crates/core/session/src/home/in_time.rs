@@ -12,9 +12,9 @@ use cellmesh_forward::{Asked, Failure, Inbox, Run, Work as _};
 use crate::Config;
 use crate::work::{Executor, Ran, Script, Stop, Work};
 
-/// Whether it is a waiting pop whose answer could not wait for its copy. It would lose its element, whereas after a refusal its cell asks again.
+/// Whether it is a waiting pop whose answer could not wait for its copy. Its element would lose its turn, or be left in the target of a move, whereas after a refusal its cell asks again.
 #[inline]
-pub(super) fn would_lose_element(asked: &Asked<Work>, run: &Run<Work>, executor: &Executor, now: Now) -> bool {
+pub(super) fn would_outlast_its_wait(asked: &Asked<Work>, run: &Run<Work>, executor: &Executor, now: Now) -> bool {
     let time_left = Inbox::due_at(asked, run).saturating_sub(now.uptime);
     time_left < executor.config.forward.leader_wait()
         && run.work.decided_at().is_some_and(|at| run.work.is_waiting_pop() && time_left < executor.copy_time(at))

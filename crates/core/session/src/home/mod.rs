@@ -271,7 +271,7 @@ impl Home {
         if self.inbox.is_spoiled(&asked, run, now) {
             return batches.prompt.answers.push((run.number, Answer::SentBack));
         }
-        if in_time::would_lose_element(&asked, run, &self.service.executor, now) {
+        if in_time::would_outlast_its_wait(&asked, run, &self.service.executor, now) {
             return batches.prompt.answers.push((run.number, Answer::Failed(Failure::Behind.to_string())));
         }
         // Fetches are shared out among the connections of all cells.
@@ -494,7 +494,7 @@ impl Home {
                 })
             }
             // They show no key, so they pass the answers that wait for a slow disk.
-            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_) | Work::Notice(_) | Work::Stragglers(_)) => {
+            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_) | Work::Notice(_) | Work::Stragglers(_) | Work::Fates(_)) => {
                 let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
                 self.lease_answer_count += 1;
                 add(executor, (&mut batches.prompt, run.number), (ran, None), |reply, message| {
@@ -587,7 +587,7 @@ impl Home {
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
     matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
-        || matches!(work, Work::Rivals(..) | Work::SharedOut(_) | Work::Notice(_) | Work::Stragglers(_))
+        || matches!(work, Work::Rivals(..) | Work::SharedOut(_) | Work::Notice(_) | Work::Stragglers(_) | Work::Fates(_) | Work::Takes(_))
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

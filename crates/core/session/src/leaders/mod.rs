@@ -31,7 +31,9 @@ use cellmesh_mesh::Fleet;
 use copies::Copies;
 pub(crate) use copies::Uncopied;
 use deciding::Deciding;
-pub(crate) use deciding::{Decision, Doubt, Motion, Rounds, Stake, Unconfirmed};
+pub(crate) use deciding::{
+    Decision, Doubt, Motion, Pledged, Returns, Rounds, Stake, Unconfirmed, WHOLE_KEY, is_unconfirmed,
+};
 pub(crate) use layout::{Layout, Lead, Node};
 pub(crate) use lease::Leases;
 pub(crate) use missing::{Missing, WITH_A_LOST_LEADER};

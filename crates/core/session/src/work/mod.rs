@@ -3,6 +3,7 @@
 mod absences;
 mod answered;
 mod changes;
+mod claims;
 mod cover;
 mod executor;
 mod listed;
@@ -27,6 +28,7 @@ use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage, Source};
+pub(crate) use claims::{Claim, Claims};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use programs::Program;
 pub(crate) use reach::{FOREIGN_KEY, Gate};
@@ -147,6 +149,11 @@ impl Script {
         matches!(self.steps.first(), Some(Step::Insist))
     }
 
+    /// The ticket of its pop's [claim](Claim), if it has one.
+    pub fn claim(&self) -> Option<crate::wire::Ticket> {
+        if let Some(Step::Claim(ticket)) = self.steps.last() { Some(*ticket) } else { None }
+    }
+
     pub fn may_publish(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Program(_) | Step::Publish(..)))
     }
@@ -201,7 +208,7 @@ impl Step {
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
             Self::After(precedent) => precedent.key.len(),
-            Self::Reach(_) | Self::Insist => 0,
+            Self::Reach(_) | Self::Insist | Self::Claim(_) => 0,
         }
     }
 }

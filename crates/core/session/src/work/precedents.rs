@@ -12,9 +12,11 @@ use cellmesh_mesh::View;
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, Precedence, Precedent};
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Locked;
 use super::{Caller, Executor, Script, Step, Stop};
+use crate::leaders::WHOLE_KEY;
 
 /// An element has at most this many.
 pub(crate) const PRECEDENTS_MAX: usize = 4;
@@ -60,6 +62,8 @@ pub(crate) fn names(element: &[u8], key: &[u8]) -> bool {
 pub(crate) struct Precedents {
     /// Whether its reads may wait, as under any mode but `LOCAL`.
     pub follows_listed: std::cell::Cell<bool>,
+    /// Whether it is to be known which elements it takes.
+    pub lists_takes: std::cell::Cell<bool>,
     /// Most work needs none.
     state: RefCell<Option<Box<State>>>,
 }
@@ -85,6 +89,9 @@ struct Try {
     /// The writes that reads of listed keys lack, each with whether it may come unannounced.
     unread: Vec<((Blob, Dot), bool)>,
     handout: Handout,
+    /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
+    removed: Vec<u64>,
+    taken: Vec<(Position, u64)>,
 }
 
 /// The same, for the data types to ask.
@@ -135,6 +142,22 @@ impl Precedents {
             self.change(|state| state.this_try.last = Some(key.clone()));
             self.offer(Precedent { key, dot: None });
         }
+    }
+
+    /// Says that a command has run, and which of its keys the script has changed.
+    #[inline]
+    pub fn note_takes<'a>(&self, changed: impl Iterator<Item = &'a [u8]>) {
+        if self.lists_takes.get() {
+            self.change(|State { this_try: Try { removed, taken, .. }, .. }| {
+                let removed = std::mem::take(removed);
+                taken.extend(changed.flat_map(|key| std::iter::repeat(Position::of(key)).zip(removed.iter().copied())));
+            });
+        }
+    }
+
+    /// The elements that this try has taken, in order.
+    pub fn taken(&self) -> Vec<(Position, u64)> {
+        self.change(|state| std::mem::take(&mut state.this_try.taken))
     }
 
     /// Gives the script's dot to the precedents that it has not changed after all, so that none is waited for in vain.
@@ -234,6 +257,13 @@ impl Precedence for Judge<'_> {
                 }
             }
             may_list.then(|| listed.note(self.1, (name, *key), reply));
+        }
+    }
+
+    #[inline]
+    fn note_removal(&self, unit: Option<&[u8]>) {
+        if self.0.lists_takes.get() {
+            self.0.change(|state| state.this_try.removed.push(unit.map_or(WHOLE_KEY, xxh3_64)));
         }
     }
 

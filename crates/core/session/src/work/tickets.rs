@@ -14,6 +14,10 @@ const BARRED_FOR: Duration = Duration::from_secs(600);
 const BARRED_MAX: usize = 1 << 18;
 
 impl Ticket {
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.run) << 64 | u128::from(self.number)).to_be_bytes()
+    }
+
     /// As a replica keeps it. No cell can then speak of another's.
     pub fn of(self, origin: &CellId) -> Self {
         Self { run: xxh3_64_with_seed(origin.as_str().as_bytes(), self.run), ..self }

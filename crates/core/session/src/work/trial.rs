@@ -200,7 +200,7 @@ impl Trial {
         now: Now,
     ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) => {
+            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) | Step::Claim(_) => {
                 unreachable!("the executor sees to those")
             }
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),

@@ -6,6 +6,7 @@ mod doubts;
 mod far_restarts;
 mod late_copies;
 mod open_bugs;
+mod returns;
 mod several_tags;
 mod thawing;
 mod whole_moves;
@@ -290,16 +291,16 @@ fn a_waiting_pop_waits_until_a_lone_home_may_decide() {
 }
 
 #[test]
-fn a_waiting_pop_that_loses_its_answer_hangs_up_unless_a_write_would_be_sent_again() {
+fn a_waiting_move_that_loses_its_answer_hangs_up_unless_a_write_would_be_sent_again() {
     let mut world = World::meshed(3);
     let [first] = homes_of(&world, "jobs");
     assert_eq!(world.run_at(FIELD, "RPUSH jobs a b c d; LPOP jobs"), "4; a");
     world.hold_answers(first, FIELD, SECOND * 10);
     let [alone, behind, parted] = [FIELD; 3].map(|cell| world.connect(cell));
-    world.send(alone, "BRPOP jobs 1");
-    world.send(behind, "INCR {own}a; BRPOP jobs 1");
+    world.send(alone, "BRPOPLPUSH jobs {jobs}busy 1");
+    world.send(behind, "INCR {own}a; BRPOPLPUSH jobs {jobs}busy 1");
     assert_eq!(world.run(parted, "INCR {own}b"), "1");
-    world.send(parted, "BRPOP jobs 1");
+    world.send(parted, "BRPOPLPUSH jobs {jobs}busy 1");
     world.pass(SECOND / 10);
     world.crash(first);
     world.pass(SECOND);
@@ -662,13 +663,13 @@ fn a_waiting_pop_gets_its_element_though_its_leader_was_silent_for_a_while() {
 }
 
 #[test]
-fn a_waiting_pop_whose_leader_stays_silent_hangs_up_within_a_requests_wait() {
+fn a_waiting_move_whose_leader_stays_silent_hangs_up_within_a_requests_wait() {
     let mut world = World::meshed(3);
     let [first] = homes_of(&world, "jobs");
     assert_eq!(world.run_at(FIELD, "RPUSH jobs old a; LPOP jobs"), "2; old");
     world.hold_answers(first, FIELD, SECOND * 10);
     let client = world.connect(FIELD);
-    world.send(client, "BRPOP jobs 0");
+    world.send(client, "BRPOPLPUSH jobs {jobs}busy 0");
     world.pass(SECOND * 3 / 4);
     world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
     world.pass(SECOND * 9 / 4);

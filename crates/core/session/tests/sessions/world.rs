@@ -503,6 +503,11 @@ impl World {
         self.run(client, commands)
     }
 
+    /// Closes the client's side, a second after its last request.
+    pub fn hang_up(&mut self, client: Client) {
+        self.clients[client.0].0.handle_hang_up(Duration::from_secs(1));
+    }
+
     pub fn is_closed(&self, client: Client) -> bool {
         self.clients[client.0].0.is_finished()
     }

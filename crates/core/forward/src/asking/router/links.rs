@@ -18,7 +18,7 @@ use crate::{Failure, LinkFacts, Lull, SessionId, Work};
 /// A silent home's writes are waited for this many times the lag that it has announced.
 const LAGS_BORNE: u32 = 4;
 
-/// A waiting pop's element would be lost with its answer, so it is given up only with the link, or when its connection's time is over.
+/// A waiting pop's element would lose its turn with its answer, so it is given up only with the link, or when its connection's time is over.
 fn outwaits_silence<W: Work>(sent: &Sent<W>) -> bool {
     matches!(sent, Sent::Request(it) if it.job.work.is_waiting_pop())
 }

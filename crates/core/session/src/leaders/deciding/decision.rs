@@ -25,6 +25,11 @@ const COPY_TIME: Duration = Duration::from_millis(400);
 const SYNC_TIME: Duration = Duration::from_millis(100);
 const UNCONFIRMED: &[u8] = b"-UNCERTAIN the command ran, but the key's other homes have not confirmed it in time\r\n";
 
+/// Whether a reply stands in for that of a decision which was not confirmed.
+pub(crate) fn is_unconfirmed(reply: &[u8]) -> bool {
+    reply == UNCONFIRMED
+}
+
 /// A write that has run under a lease, or that waits for stragglers.
 #[derive(Default)]
 pub(crate) struct Decision {

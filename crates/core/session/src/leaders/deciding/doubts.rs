@@ -3,7 +3,7 @@
 //! That is noted in the decision's own record. A doubt may outlast its lease or its cell's run. Then the other homes are asked, and it ends once
 //! all have the write and none has made a *rival*: a decision on one of its keys, of which neither saw the other. With a rival it stays for good.
 //!
-//! A waiting pop with no token has a doubt too, in memory only. If its lease is lost, its reply waits for the homes' verdict, since its element would go with it.
+//! A waiting pop with no token has a doubt too, in memory only. If its lease is lost, its reply waits for the homes' verdict, so that its element keeps its turn.
 //!
 //! So a leader notes its decisions' keys, unless every other home has promised it the lease and said that it has no doubt there.
 
@@ -11,14 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
-use cellmesh_map::{DiskId, Stretch};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe, protocol};
+use cellmesh_map::{DiskId, Map, Stretch};
 use cellmesh_replica::{Lsn, Note, Refusal, Replica};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::lease::Seat;
+use super::takes::{Take, Watched};
 use super::{Deciding, Mandate, other_homes};
 use crate::forward::{Job, Outcome};
 use crate::wire::{Doubted, Rivalry};
@@ -41,7 +42,7 @@ pub(crate) struct Doubt {
 
 /// What the homes judge a decision by.
 #[derive(Serialize, Deserialize)]
-struct Grounds {
+pub(super) struct Grounds {
     run: Actor,
     /// Where its keys lie, and which writes of core cells it saw there.
     seen: Vec<(Position, Vector)>,
@@ -91,6 +92,7 @@ pub(super) struct Minutes {
     pub rival_notes: Vec<Note>,
     pub doubt_note: Option<Note>,
     pub pending: Option<Pending>,
+    pub watched: Vec<Watched>,
     /// Where it may be a rival.
     noted: Vec<(Arc<Seat>, Stretch)>,
 }
@@ -103,7 +105,11 @@ impl Doubt {
 }
 
 impl Grounds {
-    fn writes(&self, dot_at: impl Fn(Position) -> Option<Dot>) -> Vec<Doubted> {
+    pub fn disk_of(&self, home: &CellId) -> Option<DiskId> {
+        self.homes.get(home).copied().flatten()
+    }
+
+    pub fn writes(&self, dot_at: impl Fn(Position) -> Option<Dot>) -> Vec<Doubted> {
         let write = |(position, seen): &(Position, Vector)| {
             Some(Doubted { position: *position, dot: dot_at(*position)?, seen: seen.clone() })
         };
@@ -129,8 +135,17 @@ impl Minutes {
 }
 
 impl Pending {
+    /// Its grounds for one key, and what will say whether it stands.
+    pub fn grounds_at(&self, position: Position) -> Option<(Grounds, Arc<OnceLock<bool>>)> {
+        let doubts = self.0.lock();
+        let Grounds { run, seen, homes } = &doubts.cases.get(&self.1)?.grounds;
+        let seen = seen.iter().filter(|(at, _)| *at == position).cloned().collect();
+        Some((Grounds { run: *run, seen, homes: homes.clone() }, self.2.clone()))
+    }
+
     /// Ends the doubt. Returns the place in the log from which on a repeat gets the reply.
     pub fn confirm(self, replica: &Replica) -> Lsn {
+        self.2.get_or_init(|| true);
         let case = self.0.lock().cases.remove(&self.1);
         let Some(name) = case.and_then(|case| case.name) else { return Lsn::default() };
         // A disk that fails now has the homes asked after its restart.
@@ -212,6 +227,8 @@ impl Executor {
             Vector::from_iter(map.cells().filter(|cell| cell.is_core()).flat_map(|cell| known.dots_of(cell.name())))
         };
         let span_of = |key: &Blob| Border::around_key(Position::of(key), key);
+        let actor = self.replica.actor();
+        let next_in = |span: &Span| Dot { actor, sequence: self.replica.latest(span).0.most(span).get(actor) + 1 };
         let (minutes, mut noted) = (&mut mandate.minutes, BTreeSet::new());
         for (seat, key) in &mandate.seats {
             let mut state = seat.state.lock();
@@ -221,16 +238,20 @@ impl Executor {
                 .all(|home| state.is_promised_by(home, now.uptime) && !state.with_doubts.contains(home))
             {
                 state.noted.clear();
+                state.take_counts.clear();
                 continue;
             }
             let both @ [point, hash_slot] = stretches_of(Position::of(key));
             let stretch = if state.noted.len() + noted.len() < NOTED_KEYS_MAX { point } else { hash_slot };
             let is_new = !both.iter().any(|it| state.noted.contains(it)) && noted.insert(stretch);
             drop(state);
+            if self.replica.allows(protocol::V8) {
+                let take = Take { dot: next_in(&span_of(key)), seen: seen_in(&span_of(key)), pledge: None };
+                minutes.watched.push((point.start, seat.clone(), take));
+            }
             if is_new {
-                let (span, actor) =
-                    (if stretch == point { span_of(key) } else { stretch.span() }, self.replica.actor());
-                let dot = Dot { actor, sequence: self.replica.latest(&span).0.most(&span).get(actor) + 1 };
+                let span = if stretch == point { span_of(key) } else { stretch.span() };
+                let dot = next_in(&span);
                 let number = postcard::to_stdvec(&self.tokens.new_ticket()).expect("a ticket is plain data");
                 let value = Some(self.tokens.outlasting(&Rival { dot, seen: seen_in(&span) }, now));
                 minutes.rival_notes.push(Note { name: [rival_prefix(stretch), number].concat().into(), value });
@@ -266,22 +287,17 @@ impl Executor {
                 due_at = Some(now.uptime + ASK_PAUSE);
                 return true;
             };
-            let ranges = || writes.iter().map(|write| map.range_at(write.position));
-            let homes = ranges().flat_map(|range| other_homes(range, &self.cell)).chain(grounds.homes.keys());
-            // Any core cell may have been a home meanwhile.
-            let mut cells = self.leaders.up();
-            cells.extend(homes.filter(|home| map.cell(home).is_some_and(|it| !it.is_retired())).cloned());
-            cells.retain(|cell| *cell != self.cell && !inquiry.cleared.contains(cell));
-            // Leaders note nothing for the sake of a cell that is no home.
-            let is_home = ranges().all(|range| range.member(&self.cell).is_some());
-            if cells.is_empty() || !is_home {
+            let witnesses = self.witnesses(map, grounds, writes);
+            let is_home = witnesses.is_some();
+            let cells = &witnesses.unwrap_or_default() - &inquiry.cleared;
+            if cells.is_empty() {
                 self.end_doubt((name, stands), is_home, now);
                 return false;
             }
             if now.uptime >= inquiry.due_at {
                 inquiry.due_at = now.uptime + ASK_PAUSE;
                 for cell in cells.into_iter().filter(|cell| inquiry.asked.insert(cell.clone())) {
-                    let work = Work::Rivals(grounds.homes.get(&cell).copied().flatten(), writes.clone());
+                    let work = Work::Rivals(grounds.disk_of(&cell), writes.clone());
                     questions.push((Job::ask(work, cell.clone()), *number, cell));
                 }
             }
@@ -289,6 +305,17 @@ impl Executor {
             true
         });
         (questions, due_at)
+    }
+
+    /// The cells that may have made a rival of these writes, if they would know. Leaders note nothing for the sake of a cell that is no home.
+    pub(super) fn witnesses(&self, map: &Map, grounds: &Grounds, writes: &[Doubted]) -> Option<BTreeSet<CellId>> {
+        let ranges = || writes.iter().map(|write| map.range_at(write.position));
+        let homes = ranges().flat_map(|range| other_homes(range, &self.cell)).chain(grounds.homes.keys());
+        // Any core cell may have been a home meanwhile.
+        let mut cells = self.leaders.up();
+        cells.extend(homes.filter(|home| map.cell(home).is_some_and(|it| !it.is_retired())).cloned());
+        cells.remove(&self.cell);
+        ranges().all(|range| range.member(&self.cell).is_some()).then_some(cells)
     }
 
     /// Takes a cell's answer about the doubt with this number.
@@ -314,11 +341,10 @@ impl Executor {
         drop(self.replica.put_notes_in_reserve(vec![Note { name, value }]));
     }
 
-    /// Says whether this cell has made a rival of another's decision. `disk` is the one that it had then, if it was a home.
-    pub fn find_rivals(&self, disk: Option<DiskId>, writes: &[Doubted]) -> Result<Ran, Stop> {
+    /// The place in the log from which on this cell has those of the writes that it is a home of, if it has them all.
+    pub(super) fn merged_at(&self, writes: &[Doubted]) -> Result<Option<Lsn>, Stop> {
         let (view, mut lsn) = (self.view.load(), Lsn::default());
         let map = view.map.as_ref().ok_or(Stop::NotServed)?;
-        // Once it has the write it makes no more rivals, so that is asked first.
         let is_complete = writes.iter().all(|&Doubted { position, dot, .. }| {
             let span = Border::around(position..=position);
             let (known, known_at) = self.replica.latest(&span);
@@ -326,7 +352,20 @@ impl Executor {
             map.range_at(position).member(&self.cell).is_none()
                 || (view.serves(position) && known.least(&span).has(dot))
         });
-        let mut has_rival = is_complete && disk.is_some() && disk != disk_of(&self.cell, &view);
+        Ok(is_complete.then_some(lsn))
+    }
+
+    /// Whether this cell was a home with that disk, and has another now.
+    pub(super) fn has_lost_notes(&self, disk: Option<DiskId>) -> bool {
+        disk.is_some() && disk != disk_of(&self.cell, &self.view.load())
+    }
+
+    /// Says whether this cell has made a rival of another's decision. `disk` is the one that it had then, if it was a home.
+    pub fn find_rivals(&self, disk: Option<DiskId>, writes: &[Doubted]) -> Result<Ran, Stop> {
+        // Once it has the write it makes no more rivals, so that is asked first.
+        let merged_at = self.merged_at(writes)?;
+        let (is_complete, lsn) = (merged_at.is_some(), merged_at.unwrap_or_default());
+        let mut has_rival = is_complete && self.has_lost_notes(disk);
         for Doubted { position, dot, seen } in writes {
             for stretch in stretches_of(*position) {
                 for (_, value) in self.replica.notes(&rival_prefix(stretch), b"", usize::MAX)? {

@@ -79,6 +79,8 @@ pub(super) struct SeatState {
     /// Those that have said that they have [doubts](super::doubts) there, and where decisions have been noted for their sake.
     pub with_doubts: BTreeSet<CellId>,
     pub noted: BTreeSet<Stretch>,
+    /// By hash slot, how many [takes](super::takes) have been noted since.
+    pub take_counts: BTreeMap<u16, usize>,
     /// By the last byte of their keys' positions, how many decisions have written and were not confirmed.
     pub unconfirmed_counts: BTreeMap<u8, usize>,
     /// A write that no second home has confirmed in good time, with its key.
@@ -473,7 +475,11 @@ impl Tenure {
             }
             let until = if others.is_empty() { Duration::MAX } else { round.ends_at };
             if !goes_on {
-                let state = Mutex::new(SeatState { noted: BTreeSet::new(), ..self.seat.state.lock().clone() });
+                let state = Mutex::new(SeatState {
+                    noted: BTreeSet::new(),
+                    take_counts: BTreeMap::new(),
+                    ..self.seat.state.lock().clone()
+                });
                 // A home that has not answered may have led meanwhile.
                 state.lock().bystanders.retain(|run, _| round.grants.values().any(|((it, _), _)| it == run));
                 let seat = Arc::new(Seat { others: others.clone(), state, express: Arc::default() });

@@ -6,8 +6,11 @@ mod decision;
 mod doubts;
 mod express;
 mod lease;
+mod pledges;
 mod promises;
+mod returns;
 mod rounds;
+mod takes;
 #[cfg(test)]
 mod tests;
 
@@ -23,14 +26,18 @@ use cellmesh_forward::{Work as _, piece_at, succession_at};
 use cellmesh_map::{Map, Range};
 use cellmesh_replica::Notes;
 use cellmesh_types::Command;
-pub(crate) use decision::{Decision, Unconfirmed};
+pub(crate) use decision::{Decision, Unconfirmed, is_unconfirmed};
 pub(crate) use doubts::Doubt;
 use doubts::{Doubts, Minutes};
 use itertools::Itertools;
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
+pub(crate) use pledges::Pledged;
+use pledges::Pledges;
+pub(crate) use returns::Returns;
 pub(crate) use rounds::Rounds;
 use smallvec::SmallVec;
+pub(crate) use takes::WHOLE_KEY;
 
 use super::Leaders;
 use crate::connection::ReadMode;
@@ -44,6 +51,7 @@ pub(crate) struct Deciding {
     /// By their other homes.
     seats_without_lease: Mutex<BTreeMap<Vec<CellId>, Arc<Seat>>>,
     doubts: Arc<Mutex<Doubts>>,
+    pub pledges: Pledges,
     /// What is to go out with the next round.
     errands: Mutex<Vec<express::Errand>>,
     /// Whether the leases are to be looked at before their time.
@@ -110,8 +118,8 @@ impl<'a> Motion<'a> {
 
 impl Deciding {
     pub fn new(run: Actor) -> Self {
-        let (seats_without_lease, doubts, errands, has_news, waker) = Default::default();
-        Self { leases: Mutex::new(Leases::new(run)), seats_without_lease, doubts, errands, has_news, waker }
+        let (seats_without_lease, doubts, pledges, errands, has_news, waker) = Default::default();
+        Self { leases: Mutex::new(Leases::new(run)), seats_without_lease, doubts, pledges, errands, has_news, waker }
     }
 
     /// Has the leases looked at soon.

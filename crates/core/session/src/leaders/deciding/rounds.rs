@@ -126,7 +126,9 @@ impl Executor {
                 self.hurry_range(*stretch, bidder);
                 self.known_for_leader(&span)
             });
+            // A pop's pledge is there before its doubt ends.
             let has_doubts = self.leaders.deciding.doubts.lock().lie_in(*stretch);
+            let has_doubts = has_doubts || self.leaders.deciding.pledges.are_unsure_in(*stretch);
             Some(Grant { takes_copies, has_doubts, known, ..grant })
         }));
         Ok(Ran::value(&grants, Lsn::default(), &[]))

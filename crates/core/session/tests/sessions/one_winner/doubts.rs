@@ -109,14 +109,14 @@ fn a_waiting_pop_gets_what_its_paused_leader_took_and_the_next_has_not_given() {
 #[test]
 fn a_waiting_pop_does_not_get_what_the_next_leader_has_given() {
     for asker in 0..4 {
-        assert_eq!(pop_beside_a_paused_leader(asker, false, SECOND * 2), ["", "a", "[b c]"], "{asker}");
+        assert_eq!(pop_beside_a_paused_leader(asker, false, SECOND * 2), ["[{q} b]", "a", "[c]"], "{asker}");
     }
 }
 
 /// See `journal/bugs/deciding-11-plain-pops-that-lose-their-answers.md`.
 #[test]
-#[should_panic(expected = "the element has gone with the answer")]
-fn a_waiting_pop_gets_what_its_leader_took_before_a_long_pause() {
-    let [given, ..] = pop_beside_a_paused_leader(2, true, SECOND * 7 / 2);
-    assert_eq!(given, "[{q} a]", "the element has gone with the answer");
+fn what_a_leader_took_before_a_long_pause_goes_back_and_its_pop_gets_the_next() {
+    for asker in 1..4 {
+        assert_eq!(pop_beside_a_paused_leader(asker, true, SECOND * 7 / 2), ["[{q} c]", "b", "[a]"], "{asker}");
+    }
 }

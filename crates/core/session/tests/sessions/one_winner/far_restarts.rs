@@ -68,7 +68,6 @@ fn failed_locks(round_trip_ms: u64) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "jobs are lost")]
 fn no_job_is_lost_at_a_round_trip_of_700_ms() {
     assert_eq!(lost_jobs(600), 0);
     assert_eq!(lost_jobs(700), 0, "jobs are lost");

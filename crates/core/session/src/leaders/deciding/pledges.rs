@@ -1,0 +1,130 @@
+//! A leader keeps what a waiting pop has taken as a *pledge*, in the pop's own record, until it knows that a client has been given that.
+//!
+//! So an answer may be late or lost, and the leader may crash. [`Returns`](super::Returns) settles the pledges.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position};
+use cellmesh_map::Stretch;
+use cellmesh_replica::{Lsn, Notes, Refusal};
+use cellmesh_types::Undoing;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Mandate;
+use super::doubts::Grounds;
+use crate::wire::Ticket;
+use crate::work::Executor;
+
+/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+const PLEDGE_PREFIX: &[u8] = b"once1/user/\0pledge/";
+
+/// The value of a pledge's note.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pledge {
+    origin: CellId,
+    claim: Ticket,
+    run: Actor,
+    /// There are none if no other home could have led.
+    pub grounds: Option<Grounds>,
+    pub undoing: Undoing,
+    /// What tells each of its elements from all others of their key.
+    pub elements: Vec<u64>,
+}
+
+/// What is kept of a pledge in memory.
+#[derive(Clone)]
+pub(crate) struct Pledged {
+    /// The cell of the pop's client, and its claim there.
+    pub(super) origin: CellId,
+    pub(super) claim: Ticket,
+    pub(super) position: Position,
+    /// The pop. After a restart it is the last write of the pop's run there.
+    pub(super) dot: Dot,
+    pub(super) lsn: Lsn,
+    /// Whether the pop has no rival, once that is known.
+    stands: Arc<OnceLock<bool>>,
+}
+
+/// A cell's pledges, by [`Pledged::id`].
+#[derive(Default)]
+pub(crate) struct Pledges {
+    pub(super) all: Mutex<BTreeMap<Ticket, Pledged>>,
+    /// Whether they are being looked at from time to time.
+    pub(super) are_watched: AtomicBool,
+    pub(super) waker: OnceLock<Waker>,
+}
+
+pub(super) fn pledge_name(id: Ticket) -> Blob {
+    [PLEDGE_PREFIX, &id.to_bytes()].concat().into()
+}
+
+impl Pledged {
+    pub fn id(&self) -> Ticket {
+        self.claim.of(&self.origin)
+    }
+
+    pub(super) fn is_sure(&self) -> bool {
+        self.stands.get() == Some(&true)
+    }
+}
+
+impl Pledges {
+    /// Takes one whose record has been made.
+    pub fn add(&self, pledged: Pledged, (dot, lsn): (Dot, Lsn)) {
+        self.all.lock().insert(pledged.id(), Pledged { dot, lsn, ..pledged });
+        self.stir();
+    }
+
+    pub fn stir(&self) {
+        if !self.are_watched.swap(true, Ordering::AcqRel) {
+            self.waker.get().into_iter().for_each(Waker::wake_by_ref);
+        }
+    }
+
+    /// Whether it is kept, and another leader may have taken its elements too.
+    pub(super) fn is_unsure(&self, id: Ticket) -> bool {
+        self.all.lock().get(&id).is_some_and(|it| !it.is_sure())
+    }
+
+    /// Whether any such lies in the stretch.
+    pub(super) fn are_unsure_in(&self, stretch: Stretch) -> bool {
+        self.all.lock().values().any(|it| stretch.contains(it.position) && !it.is_sure())
+    }
+}
+
+impl Executor {
+    /// Saves the pledge of a pop that has taken these elements, and still has its keys locked.
+    pub fn pledge(
+        &self,
+        mandate: &Mandate,
+        (origin, claim): (&CellId, Ticket),
+        (undoing, elements): (Undoing, Vec<u64>),
+        notes: &mut Notes,
+        now: Now,
+    ) -> Pledged {
+        assert_eq!(undoing.elements.len(), elements.len(), "a pop gives what it takes");
+        let (position, run) = (Position::of(&undoing.key), self.replica.actor());
+        let (grounds, stands) = mandate.minutes.pending.as_ref().and_then(|it| it.grounds_at(position)).unzip();
+        let pledge = Pledge { origin: origin.clone(), claim, run, grounds, undoing, elements };
+        notes.put(&pledge_name(claim.of(origin)), Some(self.tokens.outlasting(&pledge, now)));
+        let (dot, stands) = (Dot { actor: run, sequence: 0 }, stands.unwrap_or_else(|| Arc::new(true.into())));
+        Pledged { origin: pledge.origin, claim, position, dot, lsn: Lsn::default(), stands }
+    }
+
+    /// Takes up the pledges of earlier runs.
+    pub fn reopen_pledges(&self) -> Result<(), Refusal> {
+        for (_, value) in self.replica.notes(PLEDGE_PREFIX, b"", usize::MAX)? {
+            let Pledge { origin, claim, run, grounds, undoing, .. } = self.tokens.value_of(&value)?;
+            let (position, lsn) = (Position::of(&undoing.key), Lsn::default());
+            let span = Border::around(position..=position);
+            let dot = Dot { actor: run, sequence: self.replica.latest(&span).0.most(&span).get(run) };
+            let stands = Arc::new(if grounds.is_none() { true.into() } else { OnceLock::new() });
+            self.leaders.deciding.pledges.add(Pledged { origin, claim, position, dot, lsn, stands }, (dot, lsn));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Which elements a leader has taken from lists and sorted sets while another home may have had an unconfirmed pop there.
+//!
+//! That home [returns](super::returns) an element only if no such *take* names it, since it would have a second winner otherwise.
+//! Takes are noted where [rivals](super::doubts) are, in their decisions' own records.
+//!
+//! Two homes may both be about to return one element. The one with the later name then asks first, and withdraws its take if it yields.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, Dot, Now, Position, Vector};
+use cellmesh_replica::{Lsn, Notes};
+use serde::{Deserialize, Serialize};
+
+use super::Mandate;
+use super::lease::Seat;
+use crate::wire::{Doubted, Elements, Ticket};
+use crate::work::{Executor, Ran, Stop};
+
+/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+const TAKE_PREFIX: &[u8] = b"once1/user/\0take/";
+/// Stands for every element of a key.
+pub(crate) const WHOLE_KEY: u64 = 0;
+/// Stands for every element of a hash slot, once a lease has noted so many there.
+const WHOLE_HASH_SLOT: u64 = 1;
+const TAKES_MAX: usize = 1 << 14;
+
+/// The value of a take's note.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Take {
+    /// No earlier write of its cell there reaches this one.
+    pub dot: Dot,
+    pub seen: Vector,
+    /// The pledge that has the element.
+    pub pledge: Option<Ticket>,
+}
+
+/// A key of a decision at which takes are to be noted.
+pub(super) type Watched = (Position, Arc<Seat>, Take);
+
+/// The name of a take's note. The ticket only tells it from others.
+pub(super) fn take_name(at: Position, element: u64, ticket: Ticket) -> Blob {
+    [take_prefix(at, element), ticket.to_bytes().into()].concat().into()
+}
+
+fn take_prefix(at: Position, element: u64) -> Vec<u8> {
+    let slot = Position::of_hash_slots(at.hash_slot()..=at.hash_slot());
+    let at = if element == WHOLE_HASH_SLOT { *slot.start() } else { at };
+    [TAKE_PREFIX, &at.0.to_be_bytes(), &element.to_be_bytes()].concat()
+}
+
+impl Mandate {
+    #[inline]
+    pub fn notes_takes(&self) -> bool {
+        !self.minutes.watched.is_empty()
+    }
+}
+
+impl Executor {
+    /// Notes the elements that a decision has taken, each by its key's position. It must still have its keys locked.
+    pub fn note_takes(
+        &self,
+        mandate: &Mandate,
+        (taken, pledge): (&[(Position, u64)], Option<Ticket>),
+        notes: &mut Notes,
+        now: Now,
+    ) {
+        for (at, seat, Take { dot, seen, .. }) in &mandate.minutes.watched {
+            let elements = Vec::from_iter(taken.iter().filter(|(its, _)| its == at).map(|(_, element)| *element));
+            let mut state = seat.state.lock();
+            let count = state.take_counts.entry(at.hash_slot()).or_default();
+            if elements.is_empty() || *count > TAKES_MAX {
+                continue;
+            }
+            *count += elements.len();
+            let (elements, pledge) =
+                if *count > TAKES_MAX { (vec![WHOLE_HASH_SLOT], None) } else { (elements, pledge) };
+            drop(state);
+            let value = self.tokens.outlasting(&Take { dot: *dot, seen: seen.clone(), pledge }, now);
+            let ticket = pledge.unwrap_or_else(|| self.tokens.new_ticket());
+            for element in elements {
+                notes.put(&take_name(*at, element, ticket), Some(value.clone()));
+            }
+        }
+    }
+
+    /// Says of each element whether this cell may have taken it too, once that is known for good.
+    pub fn find_takes(&self, Elements { disk, pop, elements }: &Elements) -> Result<Ran, Stop> {
+        let answer = |taken: Option<Vec<bool>>, lsn| Ok(Ran::value(&taken, lsn, &[]));
+        // Once it has the pop it takes none of them, so that is asked first.
+        let Some(lsn) = self.merged_at(std::slice::from_ref(pop))? else { return answer(None, Lsn::default()) };
+        if self.has_lost_notes(*disk) {
+            return answer(Some(vec![true; elements.len()]), lsn);
+        }
+        let whole = [self.has_taken(pop, WHOLE_KEY)?, self.has_taken(pop, WHOLE_HASH_SLOT)?].contains(&Some(true));
+        let taken = elements.iter().map(|element| if whole { Ok(Some(true)) } else { self.has_taken(pop, *element) });
+        answer(taken.collect::<Result<_, Stop>>()?, lsn)
+    }
+
+    fn has_taken(&self, Doubted { position, dot, seen }: &Doubted, element: u64) -> Result<Option<bool>, Stop> {
+        let mut has_taken = Some(false);
+        for (name, value) in self.replica.notes(&take_prefix(*position, element), b"", usize::MAX)? {
+            let take: Take = self.tokens.value_of(&value)?;
+            if take.seen.has(*dot) || seen.has(take.dot) {
+                continue;
+            }
+            let may_yield = |pledge| self.leaders.deciding.pledges.is_unsure(pledge);
+            if dot.actor < take.dot.actor && take.pledge.is_some_and(may_yield) {
+                has_taken = None;
+            } else if self.replica.note(&name)?.is_some() {
+                // It was not withdrawn after it had been listed.
+                return Ok(Some(true));
+            }
+        }
+        Ok(has_taken)
+    }
+}

@@ -1,0 +1,96 @@
+//! What a cell knows of its clients' waiting pops, for the leaders that keep [pledges](crate::leaders::Returns) of their elements.
+//!
+//! Each look has a *claim*. One that may have taken something which no client was given becomes an *orphan*, and is noted on disk.
+//! Of all others nothing is kept, so a claim that is neither open nor an orphan was given to its client.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
+use cellmesh_replica::{Lsn, Note, Refusal};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::{Executor, Ran, Stop};
+use crate::wire::{Fate, Ticket};
+
+/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+const ORPHAN_PREFIX: &[u8] = b"once1/user/\0orphan/";
+
+#[derive(Default)]
+pub(crate) struct Claims {
+    /// Those of this run that are open, and the orphans that its disk has refused.
+    unsaved: Mutex<BTreeMap<Ticket, Fate>>,
+    /// The homes that may have a pledge for an orphan of this field cell. They cannot ask until it has dialed them.
+    pub uncalled: Mutex<BTreeSet<CellId>>,
+}
+
+/// One look of a waiting pop. It becomes an orphan if it is dropped.
+pub(crate) struct Claim {
+    executor: Arc<Executor>,
+    pub ticket: Ticket,
+    positions: SmallVec<[Position; 2]>,
+    made_at: Now,
+    is_settled: bool,
+}
+
+impl Claim {
+    pub fn open(executor: Arc<Executor>, positions: &[Position], now: Now) -> Self {
+        let ticket = executor.tokens.new_ticket();
+        executor.claims.unsaved.lock().insert(ticket, Fate::Open);
+        Self { executor, ticket, positions: positions.into(), made_at: now, is_settled: false }
+    }
+
+    /// Its client gets what it has taken, if it has taken anything.
+    pub fn settle(mut self) {
+        self.is_settled = true;
+    }
+
+    fn save_orphan(&self) -> Result<Lsn, Refusal> {
+        probe!("session: a waiting pop is an orphan");
+        let (executor, view) = (&self.executor, self.executor.view.load());
+        let ranges = view.map.iter().flat_map(|map| self.positions.iter().map(|at| map.range_at(*at)));
+        let homes = ranges.flat_map(|range| range.active_homes()).filter(|_| executor.is_field());
+        let homes = BTreeSet::from_iter(homes.cloned());
+        let value = Some(executor.tokens.outlasting(&homes, self.made_at));
+        executor.claims.uncalled.lock().extend(homes);
+        executor.leaders.deciding.pledges.stir();
+        executor.replica.put_notes_in_reserve(vec![Note { name: orphan_name(self.ticket), value }])
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let is_unsaved = !self.is_settled && self.save_orphan().is_err();
+        let mut unsaved = self.executor.claims.unsaved.lock();
+        let was = if is_unsaved { unsaved.insert(self.ticket, Fate::Orphan) } else { unsaved.remove(&self.ticket) };
+        assert_eq!(was, Some(Fate::Open), "a claim ends once");
+    }
+}
+
+impl Executor {
+    /// Takes up the orphans of a field cell's earlier runs.
+    pub(super) fn reopen_claims(&self) -> Result<(), Refusal> {
+        for (_, value) in self.replica.notes(ORPHAN_PREFIX, b"", if self.is_field() { usize::MAX } else { 0 })? {
+            self.claims.uncalled.lock().extend(self.tokens.value_of::<BTreeSet<CellId>>(&value)?);
+        }
+        Ok(())
+    }
+
+    /// Says what has become of these claims of this cell. Only an open one may yet have another answer.
+    pub(super) fn tell_fates(&self, tickets: &[Ticket]) -> Result<Ran, Stop> {
+        let fate = |ticket: &Ticket| {
+            // An orphan is noted before it ceases to be open.
+            let unsaved = self.claims.unsaved.lock().get(ticket).copied();
+            match unsaved {
+                Some(fate) => Ok(fate),
+                None => self.replica.note(&orphan_name(*ticket)).map(|it| it.map_or(Fate::Given, |_| Fate::Orphan)),
+            }
+        };
+        Ok(Ran::value(&tickets.iter().map(fate).collect::<Result<Vec<_>, _>>()?, Lsn::default(), &[]))
+    }
+}
+
+fn orphan_name(ticket: Ticket) -> Blob {
+    [ORPHAN_PREFIX, &ticket.to_bytes()].concat().into()
+}

@@ -1,0 +1,174 @@
+//! What a waiting pop has taken goes to its client or back to its queue, and never to two.
+
+use super::*;
+
+const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
+const RANKED: &str = "ZADD {q} 0 old 0.1 a 2 b 3 c inf d; ZPOPMIN {q}";
+
+/// Gives a world in which these commands have run, and the homes of `{q}`.
+fn filled(commands: &str) -> (World, [&'static str; 3]) {
+    let mut world = World::meshed(3);
+    let homes = homes_of(&world, "{q}");
+    assert!(!world.run_at(FIELD, commands).contains('-'));
+    world.pass(SECOND);
+    (world, homes)
+}
+
+/// Sends a pop on a connection of its own, and goes on until it has run at that home.
+fn start_pop(world: &mut World, asker: &str, leader: &str, pop: &str) -> Client {
+    let (client, before) = (world.connect(asker), world[leader].replica.published().history.end);
+    world.send(client, pop);
+    while world[leader].replica.published().history.end == before {
+        world.step();
+    }
+    client
+}
+
+/// Has the leader run the field cell's pop, and die before any other home has it. The client hangs up.
+fn lose_uncopied(world: &mut World, leader: &'static str, pop: &str) {
+    world.hold(leader, TaskKind::Send, true);
+    let client = start_pop(world, FIELD, leader, pop);
+    world.hang_up(client);
+    world.crash(leader);
+    world.hold(leader, TaskKind::Send, false);
+    world.pass(SECOND * 3);
+}
+
+fn pledge_count(world: &World, cell: &str) -> usize {
+    world[cell].replica.notes(b"once1/user/\0pledge/", b"", usize::MAX).unwrap().len()
+}
+
+#[test]
+fn each_kind_of_pop_is_undone_exactly_if_its_client_hangs_up_before_the_answer() {
+    let of_lists =
+        ["BLPOP {q}none {q} 0", "BRPOP {q} 0", "BLMPOP 0 1 {q} LEFT COUNT 3", "BLMPOP 0 1 {q} right COUNT 9"];
+    let of_ranked = ["BZPOPMIN {q} 0", "BZPOPMAX {q} 0", "BZMPOP 0 2 {q}none {q} MAX COUNT 9"];
+    let kinds = [(LIST, "LRANGE {q} 0 -1", &of_lists[..]), (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &of_ranked)];
+    for (fill, show, pops) in kinds {
+        let (mut world, [first, ..]) = filled(fill);
+        let before = world.run_at(first, show);
+        for pop in pops {
+            world.hold_answers(first, FIELD, SECOND / 2);
+            let client = start_pop(&mut world, FIELD, first, pop);
+            world.hang_up(client);
+            assert_ne!(world.run_at(first, show), before);
+            world.pass(SECOND * 3);
+            assert_eq!(world.run_at(first, show), before, "{pop}");
+        }
+        assert_eq!(pledge_count(&world, first), 0);
+    }
+}
+
+#[test]
+fn a_pop_whose_leader_dies_with_the_answer_gets_the_next_element_and_the_first_comes_back() {
+    let (mut world, [first, second, _]) = filled(LIST);
+    world.hold_answers(first, FIELD, SECOND * 10);
+    let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 1");
+    world.pass(SECOND / 5);
+    world.crash(first);
+    assert_eq!(world.receive(client, 1), "[{q} b]");
+    world.start_meshed(first);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a c d]");
+    assert!(!world.is_closed(client));
+}
+
+#[test]
+fn what_was_given_stays_given_though_the_leader_restarts_before_it_hears_of_that() {
+    let (mut world, homes @ [first, ..]) = filled(LIST);
+    assert_eq!(homes.map(|home| world.run_at(home, "BLPOP {q} 0")), ["[{q} a]", "[{q} b]", "[{q} c]"]);
+    assert!(pledge_count(&world, first) > 0);
+    homes.into_iter().for_each(|home| world.reboot(home));
+    world.pass(SECOND * 15);
+    assert_eq!((world.run_at(first, "LRANGE {q} 0 -1").as_str(), pledge_count(&world, first)), ("[d]", 0));
+}
+
+#[test]
+fn only_what_the_next_leader_has_not_taken_too_goes_back() {
+    let cases = [
+        ("LPOP {q}", "[b c d]"),
+        ("BRPOP {q} 0", "[a b c]"),
+        ("LREM {q} 1 b", "[a c d]"),
+        ("EVAL \"return redis.call('lmove', KEYS[1], '{q}busy', 'left', 'left')\" 1 {q}", "[b c d]"),
+        ("MULTI; LRANGE {q} 0 -1; LTRIM {q} 1 0; EXEC", "[]"),
+    ];
+    for (rival, left) in cases {
+        let (mut world, [first, second, _]) = filled(LIST);
+        lose_uncopied(&mut world, first, "BLMPOP 0 1 {q} LEFT COUNT 3");
+        assert!(!world.run_at(second, rival).starts_with('-'));
+        world.reboot(second);
+        world.start_meshed(first);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), left, "{rival}");
+    }
+}
+
+#[test]
+fn a_member_that_the_next_leader_has_given_does_not_go_back() {
+    let (mut world, [first, second, _]) = filled(RANKED);
+    lose_uncopied(&mut world, first, "BZMPOP 0 1 {q} MIN COUNT 2");
+    assert_eq!(world.run_at(second, "ZPOPMIN {q}"), "[a 0.1]");
+    world.start_meshed(first);
+    assert_eq!(world.run_at(second, "ZRANGE {q} 0 -1"), "[b c d]");
+}
+
+#[test]
+fn an_element_that_the_next_leader_never_had_goes_back_though_that_has_emptied_the_list() {
+    let (mut world, [first, second, _]) = filled("RPUSH {q} old a; LPOP {q}");
+    world.hold(first, TaskKind::Send, true);
+    assert_eq!(world.run_at(first, "LPUSH {q} new"), "2");
+    lose_uncopied(&mut world, first, "BLPOP {q} 0");
+    assert_eq!(world.run_at(second, "LPOP {q}"), "a");
+    world.start_meshed(first);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[new]");
+}
+
+#[test]
+fn an_element_that_two_leaders_have_taken_in_vain_goes_back_once() {
+    for is_third_away in [false, true] {
+        let (mut world, [first, second, third]) = filled(LIST);
+        if is_third_away {
+            // Each of the two then notes its takes.
+            world.crash(third);
+            world.pass(SECOND * 10);
+        }
+        lose_uncopied(&mut world, first, "BLPOP {q} 0");
+        is_third_away.then(|| world.start_meshed(third));
+        world.pass(SECOND * 10);
+        lose_uncopied(&mut world, second, "BLPOP {q} 0");
+        world.start_meshed_apart(first, &[]);
+        world.start_meshed(second);
+        assert_eq!(world.run_at(third, "LRANGE {q} 0 -1"), "[a b c d]", "{is_third_away}");
+    }
+}
+
+#[test]
+fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_moved() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(FIELD, LIST), "5; old");
+    world.hold_answers(first, FIELD, SECOND * 10);
+    let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
+    world.cut(FIELD, &CORES);
+    assert_eq!(world.receive(client, 1), "-NOREPLICA");
+    let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
+    world.command(Change::Move { slot, from: first.into(), to });
+    world.pass(SECOND * 90);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[b c d]");
+    world.reboot(FIELD);
+    world.cut(FIELD, &[]);
+    world.pass(SECOND * 30);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
+}
+
+#[test]
+fn a_pop_whose_own_disk_holds_back_its_reply_loses_nothing() {
+    let (mut world, [first, second, _]) = filled(LIST);
+    assert_eq!(world.run_at(second, "BLPOP {q} 0"), "[{q} a]");
+    world.stick_disk(second, true);
+    let client = start_pop(&mut world, second, first, "BLPOP {q} 0");
+    world.pass(SECOND * 4);
+    world.stick_disk(second, false);
+    let given = world.receive(client, 1);
+    world.pass(SECOND * 3);
+    let both = given + &world.run_at(first, "LRANGE {q} 0 -1");
+    assert_eq!(["b", "c", "d"].map(|element| both.matches(element).count()), [1; 3], "{both}");
+}
