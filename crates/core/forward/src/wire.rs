@@ -105,7 +105,7 @@ pub(crate) enum Order<W> {
 }
 
 /// Some of a cell's [causes](crate::Causes).
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cause {
     /// The writes.
     pub writes: Knowledge,

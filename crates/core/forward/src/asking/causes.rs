@@ -13,7 +13,8 @@ use foldhash::HashMap;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::peers::{Destinations, PeerIndex};
-use super::routes::around;
+use super::routes::{Routes, around};
+use super::session::Request;
 use crate::{Cause, Handout, Job, SessionId, Table, Work};
 
 /// By this age, a replica has a write or has had word that it is in reach.
@@ -191,15 +192,23 @@ impl Causes {
 
     /// Those in the spans that a session follows, and that a replica with this knowledge lacks.
     pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], session: SessionId, now: Duration) -> Vec<Cause> {
+        self.sure_and_guessed(known, spans, session, now).concat()
+    }
+
+    fn sure_and_guessed(
+        &self,
+        known: &Knowledge,
+        spans: &[Span],
+        session: SessionId,
+        now: Duration,
+    ) -> [Vec<Cause>; 2] {
         let mut lacked = self.state.read().lacked_by(known, spans, now);
         let of_keys = self.of_keys.read();
         let named = Vec::from_iter(spans.iter().filter(|span| of_keys.may_name_a_key_in(span)).cloned());
         lacked.extend(of_keys.lacked_by(known, &named, now));
         drop(of_keys);
-        if self.takers.read().get(&session).is_some_and(|until| now < *until) {
-            lacked.extend(self.guesses_lacked_by(known, spans, now));
-        }
-        lacked
+        let is_taker = self.takers.read().get(&session).is_some_and(|until| now < *until);
+        [lacked, if is_taker { self.guesses_lacked_by(known, spans, now) } else { Vec::new() }]
     }
 
     /// The guesses in the spans that a replica with this knowledge lacks.
@@ -247,15 +256,23 @@ impl State {
 }
 
 impl<W: Work> Destinations<W> {
-    /// What a job has to wait for at a linked replica.
+    /// What a request has to wait for at a linked replica, unless it must first wait for [soundings](super::soundings).
     #[inline]
-    pub(super) fn causes_for(&self, job: &Job<W>, session: SessionId, peer: PeerIndex, now: Duration) -> Vec<Cause> {
+    pub(super) fn causes_for(
+        &mut self,
+        request: &Request<W>,
+        peer: PeerIndex,
+        routes: &Routes,
+        now: Duration,
+    ) -> Option<Vec<Cause>> {
+        let job = &request.job;
         let (causes, places) = (&self.census.causes, job.places());
         let is_concerned =
             places.iter().any(|place| causes.may_concern(place.stretch, now)) && job.work.follows_causes();
-        let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Vec::new() };
+        let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Some(Vec::new()) };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
-        causes.lacked_by(&link.shown.get(), &spans, session, now)
+        let [sure, guessed] = causes.sure_and_guessed(&link.shown.get(), &spans, request.session, now);
+        Some([sure, self.sound(guessed, (request, peer), routes, now)?].concat())
     }
 
     /// A replica has handed out an element by this write. What it had of those keys is a cause all over their hash tags.

@@ -18,6 +18,7 @@ use super::ledger::Stamp;
 use super::peers::PeerIndex;
 use super::place::Place;
 use super::session::Request;
+use super::soundings::Sounding;
 use super::standing::Health;
 use super::tally::Tally;
 use crate::wire::{self, FlightId, Item, Order};
@@ -58,6 +59,7 @@ pub(super) struct LinkForwarder<W> {
     pub up_at: Duration,
     pub greeting_time: Duration,
     pub leases: Leases,
+    pub soundings: BTreeMap<Stretch, Sounding>,
     streams: [Stream; STREAMS],
     /// The messages that have ended, and those that also have their lease.
     ended: Vec<Draft>,
@@ -98,6 +100,8 @@ pub(super) enum Sent<W> {
     Doubts(Vec<DoubtId>),
     /// A probe for the writes that an earlier run sent there.
     Unheard(Stretch),
+    /// A [sounding](super::soundings), with its number.
+    Sounding(Stretch, u64),
 }
 
 impl<W: Work> LinkForwarder<W> {
@@ -107,6 +111,7 @@ impl<W: Work> LinkForwarder<W> {
             exposure: if facts.id == OWN_LINK { Exposure::default() } else { Exposure::nothing(first_stamp) },
             facts,
             shown,
+            soundings: BTreeMap::new(),
             request_bytes_max,
             health: Health::default(),
             up_at: Duration::ZERO,

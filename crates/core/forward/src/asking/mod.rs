@@ -21,6 +21,7 @@ mod routes;
 mod session;
 mod sessions;
 mod silence;
+mod soundings;
 mod standing;
 mod tally;
 mod targets;

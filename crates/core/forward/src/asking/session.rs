@@ -312,6 +312,7 @@ impl<W: Work> Session<W> {
                 return None;
             }
         }
+        let Some(causes) = peers.causes_for(&request, peer, routes, now) else { return Some(request) };
         let stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
@@ -382,7 +383,7 @@ impl<W: Work> Session<W> {
         }
         peers.want(peer, now);
         let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
-        let (passed_ms, causes) = (peers.fences.passed_ms, peers.causes_for(&request.job, request.session, peer, now));
+        let passed_ms = peers.fences.passed_ms;
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.tell_causes(flight.stream, causes);

@@ -226,6 +226,11 @@ impl<W: Work> Router<W> {
                         self.owe_unheard_writes(peer, stretch, &sight.known, now.uptime);
                         Ok(())
                     }
+                    (Some(Sent::Sounding(stretch, number)), Answer::Probed(sight)) => {
+                        link.soundings.entry(stretch).and_modify(|it| it.hear(number, sight.known));
+                        self.has_news = true;
+                        Ok(())
+                    }
                     _ => Err(WireError::Unasked),
                 },
             };
