@@ -47,6 +47,7 @@ pub(crate) struct Pledged {
     pub(super) lsn: Lsn,
     /// Whether the pop has no rival, once that is known.
     stands: Arc<OnceLock<bool>>,
+    is_of_this_run: bool,
 }
 
 /// A cell's pledges, by [`Pledged::id`].
@@ -65,6 +66,11 @@ pub(super) fn pledge_name(id: Ticket) -> Blob {
 impl Pledged {
     pub fn id(&self) -> Ticket {
         self.claim.of(&self.origin)
+    }
+
+    /// Whether its decision has ended unconfirmed, so that its reply has never left.
+    pub(super) fn is_unanswered(&mut self) -> bool {
+        self.is_of_this_run && Arc::get_mut(&mut self.stands).is_some_and(|stands| stands.get() != Some(&true))
     }
 
     pub(super) fn is_sure(&self) -> bool {
@@ -112,7 +118,7 @@ impl Executor {
         let pledge = Pledge { origin: origin.clone(), claim, run, grounds, undoing, elements };
         notes.put(&pledge_name(claim.of(origin)), Some(self.tokens.outlasting(&pledge, now)));
         let (dot, stands) = (Dot { actor: run, sequence: 0 }, stands.unwrap_or_else(|| Arc::new(true.into())));
-        Pledged { origin: pledge.origin, claim, position, dot, lsn: Lsn::default(), stands }
+        Pledged { origin: pledge.origin, claim, position, dot, lsn: Lsn::default(), stands, is_of_this_run: true }
     }
 
     /// Takes up the pledges of earlier runs.
@@ -123,7 +129,8 @@ impl Executor {
             let span = Border::around(position..=position);
             let dot = Dot { actor: run, sequence: self.replica.latest(&span).0.most(&span).get(run) };
             let stands = Arc::new(if grounds.is_none() { true.into() } else { OnceLock::new() });
-            self.leaders.deciding.pledges.add(Pledged { origin, claim, position, dot, lsn, stands }, (dot, lsn));
+            let pledged = Pledged { origin, claim, position, dot, lsn, stands, is_of_this_run: false };
+            self.leaders.deciding.pledges.add(pledged, (dot, lsn));
         }
         Ok(())
     }

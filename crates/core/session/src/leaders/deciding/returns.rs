@@ -1,6 +1,6 @@
 //! Settles a cell's [pledges](super::pledges). Timers only say when to ask.
 //!
-//! 1. The cell of the pop's client says whether it has given the elements, or never will.
+//! 1. The cell of the pop's client says whether it has given the elements, or never will. It is not asked about a reply that has never left.
 //! 2. If it never will and the pop was not confirmed, the other core cells say which of them they have [taken](super::takes) too.
 //! 3. The rest go back to the end that they came from, by a write under a token. Only then does the pledge go.
 
@@ -85,6 +85,11 @@ impl Returns {
         }
         if let Some(map) = view.map.as_ref().filter(|_| is_due || has_news) {
             if is_due {
+                let mut all = pledges.all.lock();
+                let unanswered =
+                    Vec::from_iter(all.iter_mut().filter_map(|(id, it)| it.is_unanswered().then_some(*id)));
+                drop(all);
+                unanswered.into_iter().for_each(|id| self.adopt(executor, id));
                 questions.extend(self.ask_origins(executor, map));
                 questions.extend(self.call_homes(executor, map, now));
             }
@@ -117,6 +122,8 @@ impl Returns {
                 for (id, fate) in fates {
                     match fate {
                         Fate::Open => {}
+                        // Its cell has died since, but it was never given.
+                        Fate::Given if self.orphans.contains_key(&id) => {}
                         Fate::Given => given.push(id),
                         Fate::Orphan => self.adopt(executor, id),
                     }
@@ -153,6 +160,9 @@ impl Returns {
     }
 
     fn adopt(&mut self, executor: &Executor, id: Ticket) {
+        if self.orphans.contains_key(&id) {
+            return;
+        }
         let pledged = executor.leaders.deciding.pledges.all.lock().get(&id).cloned();
         let pledge = executor
             .replica

@@ -147,6 +147,7 @@ fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_m
     assert_eq!(world.run_at(FIELD, LIST), "5; old");
     world.hold_answers(first, FIELD, SECOND * 10);
     let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
+    world.pass(SECOND / 5);
     world.cut(FIELD, &CORES);
     assert_eq!(world.receive(client, 1), "-NOREPLICA");
     let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
@@ -156,6 +157,15 @@ fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_m
     world.reboot(FIELD);
     world.cut(FIELD, &[]);
     world.pass(SECOND * 30);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
+}
+
+#[test]
+fn an_element_whose_answer_has_never_left_goes_back_while_its_ship_is_dark() {
+    let (mut world, [first, second, _]) = filled(LIST);
+    start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
+    world.cut(FIELD, &CORES);
+    world.pass(SECOND * 15);
     assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
 }
 
