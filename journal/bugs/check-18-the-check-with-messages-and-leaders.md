@@ -50,3 +50,16 @@ With drains, admissions, holds and releases as well, 2 of 20 seeds refuse a read
 
 - A home took a lone `MESH ONCE … INCRBY`, and answered its repeats with `UNCERTAIN` once another home was cut off. So it seems to have forwarded a write to a key that it holds. Seed 1002, round 2. It is not traced.
 - A depot that restarted behind a congested link forwarded six writes to its own keys, which got `UNCERTAIN`. That fits [start-1](start-1-a-depot-goes-on-forwarding-its-own-keys.md).
+
+## Pops stall after a split inside a tag
+
+**Fixed.** With no fault, `LMOVE`s waited 2.0 to 2.3 s while a border was put between their keys: 27 of 3,628 requests and 32 of 3,146 in two runs.
+
+**Cause.** A write raises the knowledge of only its own range. When the move has joined the tag again, the queue has writes that the other part never gets. The pop took those for a [guess](../causes.md), and the next request waited 2 s for them.
+
+**Wrong guess.** That a guess reaches across a border that stands. It ends at the range, and a first test with a split alone did not fail.
+
+**Fix.** A request with a guess first asks each writer what it has in that range, and waits for no more. Five runs then had no request over 1.5 s, and the slowest of the last four took 0.22 s. The first had one error in 4,264 requests, whose text was not kept. The other four had none in 16,888.
+A writer that is not linked cannot be asked, so its writes are still waited for, once.
+
+**Test.** `split_tags` in `sessions`.

@@ -9,10 +9,16 @@ Two runs of moves and clean restarts lost 13 and 15 of about 50,000. They shared
 
 They were probably [cclients-3](found-cclients-3-a-leaders-pause-loses-popped-jobs.md), since a crowded leader falls silent as a paused one does. That is not shown: two later runs before its fix lost none of 104,229.
 
-**Open.** A pop that has run still loses its element with no death or cut in three cases. Only the first has been run.
+**More causes.** A pop that had run also lost its element with no death or cut: if its leader was held up for over about 2.5 s, if that lost its lease while another home was down, or if the next leader gave fewer elements than such pops had taken.
 
-- The leader is held up for over about 2.5 s. The asking cell answers within 2.9 s, and the link ends after about 4 s. A fix would lift both cells' deadlines for such a pop.
-- The leader loses its lease while another home is down, which then cannot say that it has made no rival.
-- The next leader pops without having several such pops, and gives fewer elements than those took. All have a rival, so none is answered.
+**Fix.** The leader [returns](../returning-popped-elements.md) what no client was given.
 
-**Test.** `one_winner::doubts::a_waiting_pop_gets_what_its_leader_took_before_a_long_pause` in `sessions`, which is expected to fail.
+**What is left.** The pledge is on the leader's disk alone. So an element whose answer was lost waits for that cell, and is lost in these cases:
+
+- That disk is lost, or the cell is retired or stays away for a token's life.
+- The pop was not confirmed, and its leader has ceased to be a home before it could ask the others. They note no takes for such a cell.
+- The pop was not confirmed, and another home has lost its disk, deleted the whole key in a decision, or taken 16,384 elements of that hash slot without having it. It may then have had a winner.
+
+Pops that do not wait still get `UNCERTAIN`, which is true. So does a pop before an upgrade from 0.7 is finished, or it hangs up.
+
+**Tests.** `one_winner::returns` and `one_winner::doubts::what_a_leader_took_before_a_long_pause_…` in `sessions`.

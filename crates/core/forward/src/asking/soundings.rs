@@ -1,7 +1,7 @@
 //! Cuts a [guess](super::causes) down to the writes that were made where a request reads.
 //!
-//! A guess spreads a key's writes over its hash tag. But a write raises the knowledge of only its own range, so in another part of a split
-//! tag they never come. A request therefore first asks each writer what it has in that range: a *sounding*. No later write is its cause.
+//! A guess spreads a key's writes over its hash tag. But a write raises the knowledge of only its own range, so in the other part of a tag
+//! that was split they never come. A request therefore first asks each writer what it has there: a *sounding*.
 
 use std::time::Duration;
 
