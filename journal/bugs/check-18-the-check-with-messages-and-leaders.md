@@ -60,6 +60,6 @@ With drains, admissions, holds and releases as well, 2 of 20 seeds refuse a read
 **Wrong guess.** That a guess reaches across a border that stands. It ends at the range, and a first test with a split alone did not fail.
 
 **Fix.** A request with a guess first asks each writer what it has in that range, and waits for no more. Five runs then had no request over 1.5 s, and the slowest of the last four took 0.22 s. The first had one error in 4,264 requests, whose text was not kept. The other four had none in 16,888.
-A writer that is not linked cannot be asked, so its writes are still waited for, once.
+A writer that is out of reach cannot be asked, so its writes are still waited for, once.
 
 **Test.** `split_tags` in `sessions`.

@@ -74,11 +74,13 @@ impl<W: Work> Destinations<W> {
         let Some(writer) = holders.find(|peer| dot.actor.is_of(&self[*peer].name)).filter(|it| *it != server) else {
             return Bound::Nothing;
         };
-        if route.is_active_home(writer) && !self.is_field {
+        if route.is_active_home(writer) {
             self.want(writer, now);
         }
-        let number = self.next_number();
-        let Some(link) = self[writer].link.as_mut() else { return Bound::Unknown };
+        let (number, is_dialing) = (self.next_number(), self.is_dialing(writer, now));
+        let Some(link) = self[writer].link.as_mut() else {
+            return if is_dialing { Bound::Asked } else { Bound::Unknown };
+        };
         if link.soundings.len() >= SOUNDINGS_MAX && !link.soundings.contains_key(&route.stretch) {
             link.soundings.pop_first();
         }
@@ -101,6 +103,6 @@ enum Bound<'a> {
     /// No more than its writer has there.
     Known(&'a Knowledge),
     Asked,
-    /// Its writer is not linked.
+    /// Its writer is out of reach.
     Unknown,
 }
