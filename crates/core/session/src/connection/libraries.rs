@@ -19,6 +19,8 @@ pub(super) struct Library {
     pub patience: Option<Duration>,
     /// Whether it waits for a pipeline for as long as replies keep coming.
     pub times_each_reply: bool,
+    /// Whether it sends what was unanswered again once it has connected again.
+    pub resends_after_closing: bool,
 }
 
 const fn resending(name: &'static str, [timeout_ms, patience_ms, margin_ms]: [u64; 3]) -> Library {
@@ -26,11 +28,25 @@ const fn resending(name: &'static str, [timeout_ms, patience_ms, margin_ms]: [u6
     let margin = Duration::from_millis(margin_ms);
     assert!(margin_ms + (GRACE.as_millis() as u64) < timeout_ms, "no time is left to wait");
     assert!(timeout_ms - margin_ms <= patience_ms && patience_ms < timeout_ms, "a write could start too late");
-    Library { name, timeout: Some(timeout), margin, patience: Some(patience), times_each_reply: false }
+    Library {
+        name,
+        timeout: Some(timeout),
+        margin,
+        patience: Some(patience),
+        times_each_reply: false,
+        resends_after_closing: false,
+    }
 }
 
 const fn waiting(name: &'static str) -> Library {
-    Library { name, timeout: None, margin: Duration::ZERO, patience: None, times_each_reply: true }
+    Library {
+        name,
+        timeout: None,
+        margin: Duration::ZERO,
+        patience: None,
+        times_each_reply: true,
+        resends_after_closing: false,
+    }
 }
 
 const GO_REDIS: Library = resending("go-redis", [3000, 2900, 600]);
@@ -40,7 +56,7 @@ const KNOWN: [Library; 5] = [
     GO_REDIS,
     // Its margin is smaller, so that a decision still has the time to turn from a dead leader to the next.
     resending("jedis", [2000, 1800, 300]),
-    waiting("ioredis"),
+    Library { resends_after_closing: true, ..waiting("ioredis") },
     waiting("node-redis"),
 ];
 

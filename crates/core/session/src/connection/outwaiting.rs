@@ -5,6 +5,9 @@
 //! A move or a group keeps what it took, so its connection closes in place of an error. So does that
 //! of a transaction by which redis-py only sets and removes, which is how Celery keeps track of jobs. Neither happens if the client might
 //! then send a write again that would do more the second time.
+//!
+//! BullMQ takes an error of the script that ends a job for the job's own. So ioredis' connection closes in place of `BEHIND` for a script
+//! that is its only unanswered request. That has not run, and is sent again.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -39,6 +42,8 @@ pub(super) struct Resends {
     unrepeatable_at: Option<Duration>,
     /// Whether all of its pipeline so far is one transaction with no such write.
     is_harmless_transaction: bool,
+    /// Whether its last command is a script that may write.
+    ends_with_script: bool,
 }
 
 /// Makes one look. A pop that is decided has a [`Claim`], so that its elements go back unless they are in the reply.
@@ -115,16 +120,23 @@ impl Session {
                 && self.outwaiting(false).may_hang_up;
         }
         if self.resends.unrepeatable_at != Some(now.uptime) && command.map_or_else(may_write, |it| !is_harmless(it)) {
-            self.resends = Resends { unrepeatable_at: Some(now.uptime), is_harmless_transaction: false };
+            self.resends =
+                Resends { unrepeatable_at: Some(now.uptime), is_harmless_transaction: false, ends_with_script: false };
         }
+        self.resends.ends_with_script = self.resends_after_closing
+            && [&b"eval"[..], b"evalsha"].iter().any(|name| args[0].eq_ignore_ascii_case(name));
     }
 
     /// The reply of a job that is no task's.
     #[inline]
-    pub(super) fn reply_or_hang_up(&mut self, outcome: Outcome) -> Result<Blob, Failure> {
+    pub(super) fn reply_or_hang_up(&mut self, number: u64, outcome: Outcome) -> Result<Blob, Failure> {
         let is_lost =
             matches!(outcome, Outcome::Failed(Failure::Uncertain | Failure::OutOfReach | Failure::OwnOutOfReach));
-        if is_lost && self.resends.is_harmless_transaction {
+        let is_refused_script = self.resends.ends_with_script
+            && matches!(&outcome, Outcome::Failed(failure) if failure.to_string().starts_with("BEHIND"))
+            && self.replies.awaits_only(number)
+            && !self.has_task();
+        if is_refused_script || (is_lost && self.resends.is_harmless_transaction) {
             self.close();
             return Ok(Blob::default());
         }

@@ -303,6 +303,13 @@ impl Replies {
         self.is_full() && self.sent < self.released
     }
 
+    /// Whether all other replies have left, and no later one has been made.
+    pub fn awaits_only(&self, number: u64) -> bool {
+        self.sent == self.bytes.len()
+            && self.awaited_numbers() == (number..number + 1)
+            && self.awaited[0].following.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.sent == self.bytes.len() && self.awaited.is_empty()
     }

@@ -125,6 +125,8 @@ pub(crate) struct Session {
     /// Whether the command at hand has let waiting clients go first.
     pub(super) has_yielded: bool,
     pub(super) resends: Resends,
+    /// Whether its library sends an unanswered request again on a new connection.
+    pub(super) resends_after_closing: bool,
     pub(super) presence: Presence,
     /// When a task was first found to go on after its client had hung up.
     pub(super) hung_up_at: Option<Duration>,
@@ -189,6 +191,7 @@ impl Session {
             awaits_disk: false,
             has_yielded: false,
             resends: Resends::default(),
+            resends_after_closing: false,
             presence: Presence::There,
             hung_up_at: None,
             wake_at: None,
@@ -628,7 +631,7 @@ impl Session {
         }
         match (ticket, &mut self.task) {
             (Ticket::Reply(number, index), _) => {
-                let reply = self.reply_or_hang_up(outcome);
+                let reply = self.reply_or_hang_up(number, outcome);
                 self.replies.fill(number, index, reply, needed);
             }
             (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome, needed),

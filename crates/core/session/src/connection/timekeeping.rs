@@ -26,6 +26,7 @@ pub(super) enum Presence {
 impl Session {
     /// The client has named its library.
     pub fn note_library(&mut self, name: &[u8]) {
+        self.resends_after_closing = Library::named(name).resends_after_closing;
         self.deadline.set_library(Library::named(name), self.service.config.forward.wait_max);
     }
 

@@ -68,9 +68,8 @@ fn a_job_that_a_ship_makes_depend_on_another_is_queued_or_seen_by_that_ones_work
     assert_ne!(have_run, [true; 2], "the job waits for a parent that has finished");
 }
 
-/// A known bug: see `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
+/// See `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
 #[test]
-#[should_panic(expected = "the script is refused")]
 fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     let mut world = World::meshed(2);
     let home = succession_at(&world.sim.map, Position::of(b"{own}"))[0].to_string();
@@ -80,9 +79,17 @@ fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     world.hold(FIELD, TaskKind::Ahead, true);
     let script = "local done = redis.call('lrem', KEYS[1], 1, 16) local id = redis.call('rpop', KEYS[2]) \
         if id then redis.call('hgetall', '{own}job:' .. id) end return done";
-    let reply = world.run_at(&home, &format!("EVAL \"{script}\" 2 {{own}}active {{own}}wait"));
-    assert_ne!(reply, "-BEHIND", "the script is refused");
-    assert_eq!(reply, "1");
+    let script = format!("EVAL \"{script}\" 2 {{own}}active {{own}}wait");
+    let [alone, followed, again] = [(); 3].map(|()| world.connect(&home));
+    [alone, followed, again].into_iter().for_each(|it| _ = world.run(it, "CLIENT SETINFO LIB-NAME ioredis"));
+    world.send(alone, &script);
+    world.send(followed, &format!("{script}; INCR count"));
+    world.pass(SECOND * 3);
+    assert_eq!((world.take(alone).as_str(), world.is_closed(alone)), ("", true), "the script is refused");
+    // The increment would be sent again too.
+    assert_eq!(world.receive(followed, 2), "-BEHIND; 1");
+    world.hold(FIELD, TaskKind::Ahead, false);
+    assert_eq!(world.run(again, &script), "1");
 }
 
 /// A known bug: see `journal/bugs/found-dclients-3-a-ships-hung-disk-has-reads-refused.md`.
