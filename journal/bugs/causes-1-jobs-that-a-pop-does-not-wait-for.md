@@ -20,11 +20,23 @@ A pop makes them [causes](../causes.md) for its client's whole cell. No other ke
 
 A sound form would have to hide such elements from every command. The tester also found that an `HSETNX` which changed nothing tripped a `WATCH` once it was a precedent (bcore-5). A conditional write now counts only once it has changed its key.
 
+**Fix, for a dark ship's lists.** A pop that meets such an element fails without a change. Its cell then *parks* all of them near the list's ends, in a write of its own, and tries the command again.
+A mark beside the pushed value hides the element from every command. Each cell that finds marks watches the list, and takes them off once the precedents are in reach, or the writer is linked or retired.
+
+| other place for them | verdict |
+| --- | --- |
+| the list's far end | Each later push lies behind them, so each pop would move them all again. |
+| a note at the leader | One disk would have saved elements for days. |
+| a second list | A concurrent `LREM` would be undone, and two cells could both bring an element back. |
+
+A list used to end with its last element that showed, which took the parked ones too. So did an `LTRIM` of all. Each command on a list but a push now costs one more search of its index, which was not timed.
+
 **Still open.**
 
-- A ship that goes dark again in mid-backlog can leave an id whose job is out of reach.
+- A ship that goes dark again in mid-backlog can leave an id of a set, a sorted set or a stream whose job is out of reach. They store no precedents.
+- So it can in a list, if the id is popped before the ship is found to be dark and read after that, at a field cell, or at a leader that does not hold the job's key.
 - A job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
-`an_id_is_not_popped_while_its_job_is_out_of_reach` and `a_sorted_sets_id_is_not_popped_…` are expected to fail.
+`an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_sorted_sets_id_is_not_popped_while_…` is expected to fail.
 So are the three `…_before_its_job_under_another_tag`, for a set, a sorted set and a group.

@@ -21,7 +21,7 @@ use crate::leaders::{Leases, Returns, Rounds};
 use crate::notify::{Lines, Notifier};
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
-use crate::work::{Executor, Work};
+use crate::work::{Attendant, Executor, Work};
 use crate::{Config, Host, LinkFacts, Lull, Transmits, Users, WireError};
 
 /// What a [`Service`] is made from.
@@ -52,6 +52,7 @@ pub struct Service {
     notifier: Mutex<Notifier>,
     leases: Mutex<(Leases, Rounds)>,
     returns: Mutex<Returns>,
+    attendant: Mutex<Attendant>,
     pub(crate) counts: Counts,
     pub(crate) errors: Arc<ErrorCounts>,
     pub(crate) stats: Stats,
@@ -105,6 +106,7 @@ impl Service {
             lines: Lines::default(),
             leases: Mutex::default(),
             returns: Mutex::default(),
+            attendant: Mutex::default(),
             counts: Counts::default(),
             errors: Arc::default(),
             stats: Stats::default(),
@@ -196,6 +198,7 @@ impl Service {
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let leases_at = if self.executor.is_field() { None } else { self.poll_leases(waker, now) };
         let returns_at = self.returns.lock().poll(self, waker, now);
+        let parked_at = self.attendant.lock().poll(self, waker, now);
         let mut transmits = self.forwarder.poll(waker, now);
         let stopping = transmits.stopping.iter().chain(self.is_stopping().then_some(&self.executor.cell));
         for cell in stopping {
@@ -205,7 +208,7 @@ impl Service {
             self.bound_answered();
             self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());
         }
-        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).chain(returns_at).min();
+        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).chain(returns_at).chain(parked_at).min();
         transmits
     }
 

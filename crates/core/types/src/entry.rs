@@ -84,6 +84,11 @@ impl<'a> Entry<'a> {
         self.tags.kinds().find(|kind| self.shows(*kind))
     }
 
+    /// Whether any unit of this type may be there, shown or not.
+    pub(crate) fn may_have(&self, kind: Kind) -> bool {
+        self.tags.has(kind)
+    }
+
     pub(crate) fn exists(&mut self) -> bool {
         self.kind().is_some()
     }
@@ -417,7 +422,7 @@ impl<'a> Entry<'a> {
     fn finish(&mut self) {
         // A key ends with its last member. Its deadline goes too, and a hidden type must not surface.
         let emptied = self.expected.filter(|kind| self.has_removed && !self.tags.has_only(*kind));
-        if emptied.is_some_and(|kind| !self.shows(kind)) {
+        if emptied.is_some_and(|kind| !self.shows(kind)) && !crate::parked::any(self) {
             self.end_emptied();
         }
         if let Some(expiry) = self.expiry.as_ref().filter(|_| self.has_added) {

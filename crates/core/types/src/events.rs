@@ -65,6 +65,10 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     }
     let [assigned, incremented, removed] = match Kind::of(unit)? {
         Kind::Stream => return stream::event(unit),
+        Kind::List if crate::parked::is_marked(unit) => return Some(("lrem", true)),
+        Kind::List if matches!(&unit.parts[..], [only] if *only.name == *crate::parked::MARK) => {
+            return Some(("rpush", false));
+        }
         Kind::List if !unit.versions(list::REPLACEMENT).is_empty() => return Some(("lset", false)),
         kind => names_of(kind),
     };

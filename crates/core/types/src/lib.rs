@@ -29,6 +29,7 @@ mod lost;
 mod memory_key;
 mod number;
 mod once;
+pub mod parked;
 mod payload;
 mod precedents;
 mod removal;

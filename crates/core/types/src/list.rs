@@ -10,16 +10,21 @@ use crate::entry::Entry;
 use crate::index::sorted;
 use crate::json::place::rank::{NEIGHBOURS, Opening};
 use crate::kind::Kind;
-use crate::precedents;
 use crate::value::{self, ASSIGNMENT};
+use crate::{parked, precedents};
 
 const PREFIX: &[u8] = &[Kind::List.tag()];
 
 /// The part that `LSET` writes.
 pub(crate) const REPLACEMENT: &[u8] = &[1];
 
-/// What the unit shows, unless it has left the list.
+/// What the unit shows, unless it has left the list or is parked.
 pub(crate) fn element(unit: &Unit) -> Option<&Blob> {
+    kept_element(unit).filter(|_| !parked::is_marked(unit))
+}
+
+/// The same, also if it is parked.
+pub(crate) fn kept_element(unit: &Unit) -> Option<&Blob> {
     let pushed = value::assigned(unit)?;
     Some(value::winner(unit.versions(REPLACEMENT)).map_or(pushed, |version| &version.payload))
 }

@@ -26,8 +26,8 @@ pub trait Precedence {
     /// The precedents of an element that is pushed now.
     fn of_push(&self, element: &[u8]) -> Vec<Precedent>;
 
-    /// Takes those of an element that is popped now.
-    fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>);
+    /// Takes those of an element that is to be popped now, and says whether it may be. If not, the command fails and changes nothing.
+    fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
 
     /// Takes the name of a list's or a sorted set's unit that is removed now, or none if their whole key is.
     fn note_removal(&self, unit: Option<&[u8]>);
@@ -45,12 +45,18 @@ pub(crate) fn store(entry: &mut Entry, unit: &[u8], element: &[u8]) {
     }
 }
 
-/// Tells the cell those of an element that a pop takes.
-pub(crate) fn hand_out(entry: &mut Entry, unit: &[u8]) {
-    let Some(precedence) = entry.precedence else { return };
-    if let Some((push, (second, precedents))) = entry.read(unit, |unit, _| stored(unit)) {
-        precedence.hand_out(push, entry.clock_ms().saturating_sub(second.saturating_mul(1000)), precedents);
-    }
+/// Tells the cell those of an element that a pop is about to take. Returns whether it may.
+pub(crate) fn hand_out(entry: &mut Entry, unit: &[u8]) -> bool {
+    let Some(precedence) = entry.precedence else { return true };
+    entry.read(unit, |unit, _| stored(unit)).is_none_or(|(push, (second, precedents))| {
+        precedence.hand_out(push, entry.clock_ms().saturating_sub(second.saturating_mul(1000)), precedents)
+    })
+}
+
+/// Those of an element, each with the name of its write.
+pub(crate) fn writes(unit: &Unit) -> Option<Vec<(Blob, Dot)>> {
+    let (push, (_, precedents)) = stored(unit)?;
+    Some(precedents.into_iter().map(|it| (it.key, it.dot.unwrap_or(push))).collect())
 }
 
 /// What a copy of the element is to store. That is another write, so it names the push.

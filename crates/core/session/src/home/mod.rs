@@ -494,7 +494,12 @@ impl Home {
                 })
             }
             // They show no key, so they pass the answers that wait for a slow disk.
-            work @ (Work::Bids(_) | Work::Hurry | Work::Express(_) | Work::Notice(_) | Work::Stragglers(_) | Work::Fates(_)) => {
+            work @ (Work::Bids(_)
+            | Work::Hurry
+            | Work::Express(_)
+            | Work::Notice(_)
+            | Work::Stragglers(_)
+            | Work::Fates(_)) => {
                 let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
                 self.lease_answer_count += 1;
                 add(executor, (&mut batches.prompt, run.number), (ran, None), |reply, message| {
@@ -587,7 +592,15 @@ impl Home {
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
     matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
-        || matches!(work, Work::Rivals(..) | Work::SharedOut(_) | Work::Notice(_) | Work::Stragglers(_) | Work::Fates(_) | Work::Takes(_))
+        || matches!(
+            work,
+            Work::Rivals(..)
+                | Work::SharedOut(_)
+                | Work::Notice(_)
+                | Work::Stragglers(_)
+                | Work::Fates(_)
+                | Work::Takes(_)
+        )
         || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 

@@ -70,7 +70,7 @@ impl Term {
 
 /// A session with the router, for questions to other core cells.
 #[derive(Default)]
-pub(super) struct Line(Option<(SessionId, Arc<Mailbox>)>);
+pub(crate) struct Line(Option<(SessionId, Arc<Mailbox>)>);
 
 impl Line {
     #[inline]

@@ -35,7 +35,7 @@ pub(crate) use deciding::{
     Decision, Doubt, Motion, Pledged, Returns, Rounds, Stake, Unconfirmed, WHOLE_KEY, is_unconfirmed,
 };
 pub(crate) use layout::{Layout, Lead, Node};
-pub(crate) use lease::Leases;
+pub(crate) use lease::{Leases, Line};
 pub(crate) use missing::{Missing, WITH_A_LOST_LEADER};
 pub(crate) use notices::Answers;
 use parking_lot::Mutex;

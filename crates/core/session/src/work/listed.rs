@@ -1,7 +1,7 @@
 //! The members that clients were shown of collections that a backlog has brought ahead of their hash tags.
 //!
 //! A scheduler lists ids, reads their jobs, and drops the ids that have none. So no read says that a key which such a member
-//! [names] is missing, until it has been fetched from that backlog.
+//! [names] is missing, until it has been fetched from that backlog. Members that find no room count as naming every key of their tag.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -29,6 +29,8 @@ type Members = BTreeMap<(Position, Blob, Blob), (Vector, u64)>;
 pub(crate) struct Listed {
     /// The later ones first.
     members: RwLock<[Members; 2]>,
+    /// By the start of their tags, the same of the members that have found no room. With too many tags, they count for all.
+    widened: RwLock<BTreeMap<Option<Position>, (Vector, u64)>>,
     /// The time from which on every default read waits for those writes anyway.
     ends_at_ms: AtomicU64,
     /// All that collections have had ahead, and when that last grew. A dark cell's writes are so waited for only once.
@@ -55,28 +57,43 @@ impl Listed {
         let (mut members, now_ms) = (self.members.write(), key.clock_ms());
         if self.ends_at_ms.swap(now_ms + LIFE_MS, Ordering::AcqRel) <= now_ms {
             *members = Default::default();
+            self.widened.write().clear();
         }
         let mut newest = self.newest.lock();
         if !newest.0.covers(&ahead) {
             *newest = (newest.0.join(&ahead), now_ms);
         }
-        let (mut unread, mut count) = (vec![reply], 0);
-        while let Some(reply) = unread.pop().filter(|_| count < MEMBERS_MAX) {
-            unread.extend(reply.as_list().unwrap_or_default().iter().take(2 * MEMBERS_MAX).rev());
+        let (mut unread, mut count, tag) = (vec![reply], 0, *position.tag_range().start());
+        while let Some(reply) = unread.pop() {
+            let list = reply.as_list().unwrap_or_default();
+            if count == MEMBERS_MAX || list.len() > 2 * MEMBERS_MAX {
+                return self.widen(tag, &ahead, newest.1);
+            }
+            unread.extend(list.iter().rev());
             if let Reply::Bulk(member) = reply
                 && member.len() <= MEMBER_BYTES_MAX
                 && let Some(word) = words(member).last()
             {
                 if members[0].len() == MEMBERS_MAX {
-                    members[1] = std::mem::take(&mut members[0]);
+                    members.swap(0, 1);
+                    for ((tag, ..), (writes, shown_ms)) in std::mem::take(&mut members[0]) {
+                        self.widen(tag, &writes, shown_ms);
+                    }
                 }
                 // A goal that rose with each listing would never let a read run.
-                let place = (*position.tag_range().start(), word.into(), Blob::new(member));
+                let place = (tag, word.into(), Blob::new(member));
                 let (writes, _) = members[0].entry(place).or_insert((Vector::default(), newest.1));
                 *writes = ahead.changed(writes.dots());
                 count += 1;
             }
         }
+    }
+
+    fn widen(&self, tag: Position, ahead: &Vector, shown_ms: u64) {
+        let mut widened = self.widened.write();
+        let tag = Some(tag).filter(|tag| widened.len() < MEMBERS_MAX || widened.contains_key(&Some(*tag)));
+        let (writes, last_ms) = widened.entry(tag).or_default();
+        (*writes, *last_ms) = (writes.join(ahead), shown_ms.max(*last_ms));
     }
 
     /// The writes that may make a missing key exist, if a member names it, and whether they may be coming unannounced.
@@ -93,6 +110,11 @@ impl Listed {
                 }
             }
         }
+        let widened = self.widened.read();
+        for (ahead, shown_ms) in [Some(tag), None].iter().filter_map(|tag| widened.get(tag)) {
+            (writes, last_ms) = (writes.join(ahead), last_ms.max(*shown_ms));
+        }
+        drop(widened);
         if writes.is_empty() || kind_of(key).is_some() {
             return Default::default();
         }

@@ -9,14 +9,15 @@ use std::task::Waker;
 use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector};
 use cellmesh_forward::Handout;
 use cellmesh_mesh::View;
+use cellmesh_replica::Refusal;
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, Precedence, Precedent};
+use cellmesh_types::{Command, Precedence, Precedent, parked};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Locked;
 use super::{Caller, Executor, Script, Step, Stop};
-use crate::leaders::WHOLE_KEY;
+use crate::leaders::{Stake, WHOLE_KEY};
 
 /// An element has at most this many.
 pub(crate) const PRECEDENTS_MAX: usize = 4;
@@ -72,6 +73,8 @@ pub(crate) struct Precedents {
 struct State {
     /// The writes that reads wait for no longer.
     settled: BTreeSet<(Blob, Dot)>,
+    /// The lists whose parked elements have been seen to.
+    attended: BTreeSet<Blob>,
     this_try: Try,
 }
 
@@ -88,6 +91,12 @@ struct Try {
     may_push: bool,
     /// The writes that reads of listed keys lack, each with whether it may come unannounced.
     unread: Vec<((Blob, Dot), bool)>,
+    /// The precedents for which pops have failed, and the lists that those were to take from.
+    stranded: Vec<(Blob, Dot)>,
+    popped: BTreeSet<Blob>,
+    has_new_stranded: bool,
+    /// The lists whose parked elements this cell has yet to judge.
+    unwatched: Vec<Blob>,
     handout: Handout,
     /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
     removed: Vec<u64>,
@@ -171,10 +180,13 @@ impl Precedents {
         }
     }
 
-    /// Whether a read may have missed a listed key. The try must then keep nothing.
+    /// Whether a read may have missed a listed key, or a list is first to be seen to. The try must then keep nothing.
     #[inline]
     pub fn is_unknown(&self) -> bool {
-        self.state.borrow().as_ref().is_some_and(|state| !state.this_try.unread.is_empty())
+        self.state.borrow().as_ref().is_some_and(|state| {
+            let Try { unread, stranded, unwatched, .. } = &state.this_try;
+            !(unread.is_empty() && stranded.is_empty() && unwatched.is_empty())
+        })
     }
 
     /// Tries a command until it has missed none.
@@ -199,7 +211,25 @@ impl Precedents {
     #[cold]
     pub(super) fn find_out(&self, executor: &Executor, reader: u64, now: Now) -> Result<(), Stop> {
         let mut must_wait = false;
-        for ((key, dot), is_new) in self.change(|state| std::mem::take(&mut state.this_try)).unread {
+        let Try { unread, stranded, popped, unwatched, .. } = self.change(|state| std::mem::take(&mut state.this_try));
+        // A disk that takes no more writes must not stop the pops that would empty it.
+        let unless_busy = |done: Result<bool, Refusal>| {
+            if matches!(done, Err(Refusal::Busy)) { Err(Stop::Busy) } else { Ok(done.unwrap_or(false)) }
+        };
+        for list in unwatched {
+            unless_busy(executor.take_up_parked(&list, now).map(|()| true))?;
+            self.change(|state| state.attended.insert(list));
+        }
+        let mut has_parked = false;
+        if stranded.iter().any(|(key, dot)| executor.is_stranded(key, *dot)) {
+            for list in popped {
+                has_parked |= unless_busy(executor.park(&list, now))?;
+            }
+        }
+        if !has_parked {
+            self.change(|state| state.settled.extend(stranded));
+        }
+        for ((key, dot), is_new) in unread {
             let (write, in_reach) =
                 (write_at(&key, dot), executor.ahead.goal(&Border::around_key(Position::of(&key), &key)));
             must_wait |= !executor.poll_cover(&key, &write, reader, Waker::noop(), now)
@@ -214,6 +244,27 @@ impl Precedents {
     pub fn end_try(&self) -> Option<Box<Handout>> {
         let Try { handout, .. } = std::mem::take(&mut self.state.borrow_mut().as_mut()?.this_try);
         (!handout.is_empty()).then(|| handout.into())
+    }
+}
+
+impl Judge<'_> {
+    /// Whether the command would pass over parked elements that nobody here has judged. It must then not run in this try.
+    #[inline]
+    pub fn finds_unwatched(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> bool {
+        if command.group() != "list" || pushes(command) {
+            return false;
+        }
+        let mut has_found = false;
+        for (index, key) in keys.iter_mut().enumerate() {
+            if parked::has_any(*key) {
+                let list = Blob::new(command.keys(args)[index]);
+                if !self.1.parking.watches(&list) && !self.0.change(|state| state.attended.contains(&list)) {
+                    self.0.change(|state| state.this_try.unwatched.push(list));
+                    has_found = true;
+                }
+            }
+        }
+        has_found
     }
 }
 
@@ -241,6 +292,14 @@ impl Precedence for Judge<'_> {
 
     #[inline]
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply) {
+        if reply.is_error() && self.0.is_unknown() {
+            self.0.change(|State { this_try, .. }| {
+                if std::mem::take(&mut this_try.has_new_stranded) {
+                    let lists = command.keys(args).into_iter().take(Stake::key_count(command, args));
+                    this_try.popped.extend(lists.map(Blob::new));
+                }
+            });
+        }
         let listed = &self.1.listed;
         let may_list = matches!(command.group(), "sortedset" | "set" | "list") && !matches!(reply, Reply::Integer(_));
         let may_lack = !command.is_write && keys.first().is_some_and(|key| listed.has_any(key.clock_ms()));
@@ -251,7 +310,7 @@ impl Precedence for Judge<'_> {
             if may_lack && self.0.follows_listed.get() {
                 let (lacked, is_new) = listed.lacked_by(name, *key);
                 for write in lacked.dots().map(|dot| (Blob::new(name), dot)) {
-                    self.0.change(|State { settled, this_try }| {
+                    self.0.change(|State { settled, this_try, .. }| {
                         this_try.unread.extend((!settled.contains(&write)).then_some((write, is_new)));
                     });
                 }
@@ -267,18 +326,29 @@ impl Precedence for Judge<'_> {
         }
     }
 
-    fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) {
+    fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool {
         let view = self.1.view.load();
         let writes = precedents.into_iter().take(PRECEDENTS_MAX).map(|it| (it.key, it.dot.unwrap_or(push)));
-        self.0.change(|State { this_try: Try { handout, unindexed, .. }, .. }| {
-            for (key, dot) in writes.filter(|(_, dot)| !dot.is_pending()) {
-                let position = Position::of(&key);
-                let is_expected = age_ms < YOUTH_MS && may_name(&view, push, position);
-                if is_expected { &mut handout.writes } else { &mut handout.old_writes }.push((position, dot));
-                // An element that is moved keeps them.
-                unindexed.push(Precedent { key, dot: Some(dot) });
-            }
-        });
+        self.0.change(
+            |State { settled, this_try: Try { handout, unindexed, stranded, has_new_stranded, .. }, .. }| {
+                for (key, dot) in writes.filter(|(_, dot)| !dot.is_pending()) {
+                    if self.0.follows_listed.get()
+                        && self.1.may_be_stranded(&key, dot)
+                        && !settled.contains(&(key.clone(), dot))
+                    {
+                        stranded.push((key, dot));
+                        *has_new_stranded = true;
+                        continue;
+                    }
+                    let position = Position::of(&key);
+                    let is_expected = age_ms < YOUTH_MS && may_name(&view, push, position);
+                    if is_expected { &mut handout.writes } else { &mut handout.old_writes }.push((position, dot));
+                    // An element that is moved keeps them.
+                    unindexed.push(Precedent { key, dot: Some(dot) });
+                }
+                !*has_new_stranded
+            },
+        )
     }
 }
 

@@ -228,9 +228,7 @@ fn who_has_popped_an_id_finds_a_job_with_another_hash_tag() {
     assert_ne!(read, "nil", "the job of a popped id is missing");
 }
 
-/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
 fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     world.cut(FIELD, &CORES);
@@ -317,11 +315,65 @@ fn a_list_that_is_renamed_or_copied_keeps_the_jobs_of_its_elements() {
 fn jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops() {
     let jobs = (0..30).map(|id| format!("SET {{own}}job:{id} x; RPUSH {{own}}queue {id}")).join("; ");
     let mut world = world_with_a_stranded_queue(&jobs);
-    for id in 0..30 {
-        let began_at = world.sim.now;
-        let replies = world.run_at("a", "MULTI; LINDEX {own}queue 0; LPOP {own}queue; EXEC");
-        assert_eq!(replies, format!("OK; QUEUED; QUEUED; [{id} {id}]"));
-        assert!(world.sim.now < began_at + MOMENT * 30);
+    assert_eq!(world.run_at("a", &format!("RPUSH {{own}}queue {}", (30..60).join(" "))), "60");
+    let pop_all = |world: &mut World, ids: std::ops::Range<usize>| {
+        for id in ids {
+            let began_at = world.sim.now;
+            let replies = world.run_at("a", "MULTI; LINDEX {own}queue 0; LPOP {own}queue; EXEC");
+            assert_eq!(replies, format!("OK; QUEUED; QUEUED; [{id} {id}]"));
+            assert!(world.sim.now < began_at + MOMENT * 30);
+        }
+        assert_eq!(world.run_at("a", "LLEN {own}queue; LPOP {own}queue; EXISTS {own}queue"), "0; nil; 0");
+    };
+    pop_all(&mut world, 30..60);
+    world.cut(FIELD, &[]);
+    world.pass(Duration::from_secs(20));
+    pop_all(&mut world, 0..30);
+}
+
+#[test]
+fn a_parked_id_outlasts_its_lists_other_elements_and_restarts_and_wakes_a_waiting_pop() {
+    let mut world = world_with_a_stranded_queue("SET {own}job:17 x; RPUSH {own}queue 17");
+    let uses =
+        ["LPOP {own}queue", "RPUSH {own}queue a b", "LTRIM {own}queue 1 0", "RPUSH {own}queue c", "RPOP {own}queue"];
+    assert_eq!(uses.map(|it| world.run_at("a", it)), ["nil", "2", "OK", "1", "c"]);
+    CORES.into_iter().for_each(|cell| world.reboot(cell));
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(30));
+    let worker = world.connect("a");
+    world.send(worker, "BLPOP {own}queue 0");
+    world.pass(Duration::from_secs(5));
+    assert_eq!(world.take(worker), "");
+    world.cut(FIELD, &[]);
+    assert_eq!(world.receive(worker, 1), "[{own}queue 17]");
+    assert_eq!(world.run(worker, "GET {own}job:17"), "x");
+}
+
+#[test]
+fn a_parked_id_shows_again_once_its_writer_is_retired() {
+    let mut world = world_with_a_stranded_queue("SET {own}job:17 x; RPUSH {own}queue 17");
+    assert_eq!(world.run_at("a", "LPOP {own}queue"), "nil");
+    world.command(cellmesh_map::Change::Retire(FIELD.into()));
+    world.pass(Duration::from_secs(5));
+    assert_eq!(world.run_at("a", "EXISTS {own}queue; LPOP {own}queue"), "1; 17");
+}
+
+#[test]
+fn the_job_of_a_listed_id_is_awaited_however_many_members_were_listed() {
+    let fill = r#"EVAL "for id = 0, 9000 do redis.call('zadd', KEYS[1], id, id) end" 1 {own}due"#;
+    for listings in [&["0 -1"][..], &["-1 -1", "0 2999", "3000 5999", "6000 8999"]] {
+        let mut world = World::new();
+        let [home, _] = world.homes("{own}");
+        assert_eq!(world.run_at(home, &format!("HSET {{own}}job:9000 state queued; {fill}")), "1; nil");
+        let (due, replica) = (Position::of(b"{own}due"), &world[home].replica);
+        for record in replica.history(replica.published().history.start, usize::MAX).unwrap() {
+            let frame = record.frame(Border::around(due..=due));
+            world[FIELD].replica.accept(&frame, Source(1), world.clock(FIELD)).unwrap();
+        }
+        world[FIELD].replica.settle().unwrap();
+        listings.iter().for_each(|ranks| assert_ne!(world.run_at(FIELD, &format!("ZRANGE {{own}}due {ranks}")), "[]"));
+        let job = read_before_sync(&mut world, (FIELD, "HGET {own}job:9000 state"), &[home, FIELD]);
+        assert_eq!(job, "queued", "{listings:?}");
     }
 }
 

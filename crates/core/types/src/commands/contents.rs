@@ -29,7 +29,12 @@ impl Contents {
 
     pub fn read(entry: &mut Entry) -> Option<Self> {
         let kind = entry.kind()?;
-        let members = if kind == Kind::Stream { portable::copy(entry) } else { entry.members(kind, value::plain) };
+        let members = match kind {
+            Kind::Stream => portable::copy(entry),
+            // A copy shows what was parked, until a pop parks it there too.
+            Kind::List => entry.members(kind, |unit, _| crate::list::kept_element(unit).cloned()),
+            _ => entry.members(kind, value::plain),
+        };
         let mut ends = expiry::ends_of_values(entry, members.iter().map(|(member, _)| kind.unit_name(member)));
         let deadline_ms = ends.first().map_or_else(|| entry.deadline_ms(), |end| end.last_ms);
         if ends.iter().all(|end| !end.is_in_parts && end.last_ms == deadline_ms) {

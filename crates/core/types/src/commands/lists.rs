@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::list::{self, REPLACEMENT};
-use crate::precedents;
+use crate::{parked, precedents};
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::write("lpush", -3, |entry, values| push(entry, End::Left, values, true)),
@@ -89,8 +89,8 @@ fn peek(entry: &mut Entry, end: End, count: usize) -> Outcome<Vec<(Blob, Blob)>>
     let length = length(entry)?;
     let count = count.min(length);
     let found = read(entry, if end == End::Left { 0..count } else { length - count..length }, end == End::Right);
-    found.iter().for_each(|(name, _)| precedents::hand_out(entry, name));
-    Ok(found)
+    let refused = found.iter().filter(|(name, _)| !precedents::hand_out(entry, name)).count();
+    if refused == 0 { Ok(found) } else { Err(Failure::new("BEHIND the job of the next element is out of reach")) }
 }
 
 fn read(entry: &mut Entry, indexes: Range<usize>, is_reversed: bool) -> Vec<(Blob, Blob)> {
@@ -186,7 +186,7 @@ fn range(entry: &mut Entry, args: Args) -> Outcome {
 
 fn trim(entry: &mut Entry, args: Args) -> Outcome {
     let (kept, length) = stretch(entry, args)?;
-    if kept.is_empty() && length > 0 {
+    if kept.is_empty() && length > 0 && !parked::any(entry) {
         entry.delete();
         return Ok(Reply::OK);
     }

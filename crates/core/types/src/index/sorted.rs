@@ -8,11 +8,14 @@ use smallvec::SmallVec;
 use super::RankTree;
 use crate::kind::{Kind, for_each_unit};
 use crate::payload::Buffer;
-use crate::{list, stream};
+use crate::{list, parked, stream};
 
 /// What a unit of a list or a stream is found by.
 pub(super) fn entries_of(unit: &Unit) -> SmallVec<[Blob; 2]> {
     match Kind::of(unit) {
+        Some(Kind::List) if parked::is_marked(unit) => {
+            list::kept_element(unit).map(|_| parked::index_entry(unit)).into_iter().collect()
+        }
         Some(Kind::List) => list::element(unit).map(|_| unit.name.clone()).into_iter().collect(),
         Some(Kind::Stream) => stream::index_entries(unit),
         _ => SmallVec::new(),

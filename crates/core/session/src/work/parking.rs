@@ -1,0 +1,231 @@
+//! [Parks](cellmesh_types::parked) the elements whose precedents have gone dark with their writer, and shows them again when they have come.
+//!
+//! A pop that meets such an element fails without a change. Its cell then parks them in a write of its own, and tries the command again.
+//! Every cell that has found parked elements in a list *watches* it, so they come back also if the cell that parked them does not.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, Dot, Key, Now, Position, Vector, probe, protocol};
+use cellmesh_forward::succession_at;
+use cellmesh_replica::{Access, Note, Refusal};
+use cellmesh_types::parked;
+use parking_lot::Mutex;
+
+use super::precedents::PRECEDENTS_MAX;
+use super::{Executor, Work, encode_request};
+use crate::Service;
+use crate::forward::{Job, Outcome, Ticket};
+use crate::leaders::Line;
+
+/// Then the name of a list that is watched.
+const NOTE_PREFIX: &[u8] = b"parked1/";
+/// How many elements are judged, and changed in one write.
+const PAGE: usize = 1024;
+/// The time between two turns, and how many pages each takes.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAGES_PER_TURN: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Parking {
+    /// The watched lists, each with how many of its parked elements the present round has passed.
+    lists: Mutex<BTreeMap<Blob, usize>>,
+    waker: std::sync::OnceLock<Waker>,
+}
+
+/// Goes round the watched lists.
+#[derive(Default)]
+pub(crate) struct Attendant {
+    line: Line,
+    /// The list that has moved away, and that its new leader is being told of.
+    handed_over: Option<Blob>,
+    last: Blob,
+    due_at: Duration,
+}
+
+impl Parking {
+    pub fn watches(&self, list: &[u8]) -> bool {
+        self.lists.lock().contains_key(&Blob::new(list))
+    }
+}
+
+fn note_name(list: &[u8]) -> Blob {
+    Blob::fused(NOTE_PREFIX, list)
+}
+
+impl Executor {
+    pub(super) fn reopen_parking(&self) -> Result<(), Refusal> {
+        let notes = self.replica.notes(NOTE_PREFIX, b"", usize::MAX)?.into_iter();
+        self.parking.lists.lock().extend(notes.map(|(name, _)| (Blob::new(&name[NOTE_PREFIX.len()..]), 0)));
+        Ok(())
+    }
+
+    /// Whether this core cell lacks a write to one of its keys, whose writer is dark. It may be asked with keys locked.
+    pub(super) fn may_be_stranded(&self, key: &[u8], dot: Dot) -> bool {
+        let (at, view) = (Position::of(key), self.view.load());
+        if self.is_field() || !view.serves(at) || self.has_merged(key, dot) || !self.replica.allows(protocol::V8) {
+            return false;
+        }
+        let mut cells = view.map.iter().flat_map(|map| map.cells()).filter(|cell| !cell.is_retired());
+        cells.find(|cell| dot.actor.is_of(cell.name())).map(|cell| cell.name()).is_some_and(|writer| {
+            *writer != self.cell && !view.linked.contains(writer) && !self.host.fleet().is_linked(writer)
+        })
+    }
+
+    fn has_merged(&self, key: &[u8], dot: Dot) -> bool {
+        let span = Border::around_key(Position::of(key), key);
+        self.replica.published().knowledge.covers(&span, &Vector::from_iter([dot]))
+    }
+
+    /// Whether no cell in reach has such a write either.
+    pub(super) fn is_stranded(&self, key: &[u8], dot: Dot) -> bool {
+        let (span, write) = (Border::around_key(Position::of(key), key), Vector::from_iter([dot]));
+        self.may_be_stranded(key, dot)
+            && !self.knowledge_shown(&span).covers(&span, &write)
+            && !self.ahead.goal(&span).covers(&span, &write)
+    }
+
+    /// Parks what is stranded near the ends of a list. Returns whether anything was.
+    pub(super) fn park(&self, list: &Blob, now: Now) -> Result<bool, Refusal> {
+        let is_stranded = |(_, writes): &parked::Element| {
+            writes.iter().take(PRECEDENTS_MAX).any(|(key, dot)| self.is_stranded(key, *dot))
+        };
+        let mut reach = PAGE;
+        loop {
+            let (elements, are_all) = self.at_list(list, Access::Read, now, |key| parked::near_ends(key, reach))?;
+            let units = Vec::from_iter(elements.into_iter().filter(is_stranded).map(|(unit, _)| unit));
+            if !units.is_empty() {
+                probe!("session: elements are parked");
+                self.watch_list(list)?;
+                for page in units.chunks(PAGE) {
+                    self.at_list(list, Access::Write, now, |key| parked::park(key, page))?;
+                }
+            }
+            if !units.is_empty() || are_all {
+                return Ok(!units.is_empty());
+            }
+            reach *= 4;
+        }
+    }
+
+    /// Shows what need no longer be parked in a list that was not watched, and watches the rest.
+    pub(super) fn take_up_parked(&self, list: &Blob, now: Now) -> Result<(), Refusal> {
+        let mut passed = Some(0);
+        while let Some(skipped) = passed {
+            passed = self.release_page(list, skipped, now)?;
+        }
+        self.watch_list(list)
+    }
+
+    fn watch_list(&self, list: &Blob) -> Result<(), Refusal> {
+        let mut lists = self.parking.lists.lock();
+        if !lists.contains_key(list) {
+            self.replica.put_notes(vec![Note { name: note_name(list), value: Some(Blob::new(&[0])) }])?;
+            lists.insert(list.clone(), 0);
+            self.parking.waker.get().into_iter().for_each(Waker::wake_by_ref);
+        }
+        Ok(())
+    }
+
+    fn forget_list(&self, list: &Blob) {
+        let mut lists = self.parking.lists.lock();
+        lists.remove(list);
+        // A note that stays has the list looked at once more after a restart.
+        drop(self.replica.put_notes_in_reserve(vec![Note { name: note_name(list), value: None }]));
+    }
+
+    /// Judges the parked elements after the first `skipped`. Returns how many have then been passed, unless those are all.
+    fn release_page(&self, list: &Blob, skipped: usize, now: Now) -> Result<Option<usize>, Refusal> {
+        // A field cell cannot tell what is in the core's reach.
+        let must_wait = |(key, dot): &(Blob, Dot)| match self.is_field() {
+            true => !self.has_merged(key, *dot),
+            false => self.is_stranded(key, *dot),
+        };
+        let page = self.at_list(list, Access::Read, now, |key| parked::page(key, skipped, PAGE))?;
+        let free = page.iter().filter(|(_, writes)| !writes.iter().take(PRECEDENTS_MAX).any(must_wait));
+        let units = Vec::from_iter(free.map(|(unit, _)| unit.clone()));
+        if !units.is_empty() {
+            self.at_list(list, Access::Delete, now, |key| parked::release(key, &units))?;
+        }
+        Ok((page.len() == PAGE).then_some(skipped + PAGE - units.len()))
+    }
+
+    fn at_list<T>(
+        &self,
+        list: &[u8],
+        access: Access,
+        now: Now,
+        work: impl FnOnce(&mut dyn Key) -> T,
+    ) -> Result<T, Refusal> {
+        Ok(self.ahead.execute(&[list], access, now, |locked, _| work(&mut *locked[0]))?.value)
+    }
+}
+
+impl Attendant {
+    /// Takes a turn if it is due. It may read the disk. Returns the uptime at which to call it next.
+    #[inline]
+    pub fn poll(&mut self, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
+        let (executor, lists) = (&service.executor, &service.executor.parking.lists);
+        executor.parking.waker.get_or_init(|| waker.clone());
+        if now.uptime < self.due_at {
+            return Some(self.due_at);
+        }
+        let count = lists.lock().len();
+        if count == 0 {
+            return None;
+        }
+        for (_, outcome) in self.line.collect(waker) {
+            if let (Some(list), Outcome::Done { .. }) = (self.handed_over.take(), outcome) {
+                executor.forget_list(&list);
+            }
+        }
+        for _ in 0..count.min(PAGES_PER_TURN) {
+            let lists = lists.lock();
+            let later = lists.range(self.last.clone()..).find(|(list, _)| **list != self.last);
+            let Some((list, skipped)) = later.or(lists.first_key_value()).map(|(list, at)| (list.clone(), *at)) else {
+                break;
+            };
+            drop(lists);
+            // What is refused now is tried in the next round.
+            drop(self.attend(service, (&list, skipped), waker, now));
+            self.last = list;
+        }
+        self.due_at = now.uptime + PAUSE;
+        Some(self.due_at)
+    }
+
+    fn attend(
+        &mut self,
+        service: &Service,
+        (list, skipped): (&Blob, usize),
+        waker: &Waker,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        let (executor, at) = (&service.executor, Position::of(list));
+        let view = executor.view.load();
+        let Some(map) = &view.map else { return Ok(()) };
+        if view.serves(at) {
+            let passed = executor.release_page(list, skipped, now)?;
+            executor.parking.lists.lock().entry(list.clone()).and_modify(|it| *it = passed.unwrap_or(0));
+            let has_any = || executor.at_list(list, Access::Read, now, parked::has_any);
+            if !has_any()? {
+                executor.forget_list(list);
+                // A pop may have parked more meanwhile.
+                if has_any()? {
+                    executor.watch_list(list)?;
+                }
+            }
+        } else if map.range_at(at).member(&executor.cell).is_some() {
+            // It may serve the list again in a moment.
+        } else if executor.is_field() {
+            executor.forget_list(list);
+        } else if let Some(leader) = succession_at(map, at).first().filter(|_| self.handed_over.is_none()) {
+            // A read makes it watch the list.
+            let job = Job::ask(Work::Command(encode_request(&[&b"llen"[..], list])), (*leader).clone());
+            self.handed_over = Some(list.clone());
+            self.line.post(vec![(Ticket::Task(0, 0), job, true)], service, waker, now.uptime);
+        }
+        Ok(())
+    }
+}
