@@ -93,3 +93,31 @@ A machine that is a little slower thus tips the run over. With [fewer words](wor
 2. Have the balancer take other slots off the homes of a tag that all ships hold.
 3. Coalesce and encode such a tag's window once for all links.
 4. Run 2 billion keys and the ten-minute backlogs again.
+
+## The one run at half of the peak that passed
+
+Release 0.7.0 did not repeat it: its return collapsed.
+
+40 core cells had a machine each, and 240 field cells shared 20. The machines are virtual AMD EPYCs with 8 processors, about 2 ms apart. The load and the virtual network take one to two of those,
+and their hosts withheld up to 38%. The build was of `e4fa2f55`, with frame pointers and 16 code units.
+
+    cellmesh storm --keys 20000000 --rate 750000 --long 120s --steps calm,storm …
+
+That is half of the peak with the whole hot counter, a hundredth of the keys, and long backlogs of a fifth of their size. In the dark, 71 tags were split and 440 copies moved. A core cell froze and was killed in the merge.
+**The run passed its checks** of 107 million reads and 33 million copies of keys. It refused 172,742 of 168 million requests, where the aim is 1 in 10,000. Three quarters of those came in ten seconds of the calm, for a cause that is not known.
+
+| when | processors of the core | core p50 | core p99 | linked field p99 |
+| --- | --- | --- | --- | --- |
+| calm | 78 to 87 | 48 | 2,470 | 15 |
+| 60 cells dark, while the copies move | 85 to 109 | 17 | 1,020 | 99 |
+| the merge's first periods, with the failure | up to 119 | 32 | 870 | 55 |
+| the rest of it | 90 to 94 | 17 | 960 | 21 |
+
+| backlog | floor | merge time | cells within 1.1 × floor + 5 s |
+| --- | --- | --- | --- |
+| heavy, 14 Mbit/s | 34 s | 30 to 46 s | 23 of 24 |
+| light, 50 Mbit/s | under 0.1 s | 2.1 to 3.3 s | all 18 |
+| long, 2 Mbit/s | 128 s | 144 to 154 s | 3 of 18 |
+
+At the full peak of 1.5 million requests a second, with 200 million keys, 16 to 47% were refused in each period of the calm, and 16 to 48% in the dark. Linked field cells then refused requests that they may not.
+No read was wrong, but that run was stopped in the moves, so its final check did not run.
