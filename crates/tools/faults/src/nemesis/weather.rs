@@ -50,6 +50,9 @@ impl Nemesis<'_> {
     pub fn forecast(&self, round: usize) -> Weather {
         use Weather::{DiskLoss, Only, Stormy};
         let only = &self.suite.options.only;
+        if !only.is_empty() && only.iter().all(|fault| MAP_FAULTS.contains(fault)) {
+            return Weather::Calm;
+        }
         let has_own_round = |fault: &Fault| *fault == Fault::Backlog || LATER_FAULTS.contains(fault);
         let later = LATER_FAULTS.into_iter().filter(|fault| self.can_cause(*fault)).map(Only);
         let mut weathers: Vec<_> = FIRST_WEATHERS.into_iter().chain(later).collect();
