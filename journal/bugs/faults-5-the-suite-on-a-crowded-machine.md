@@ -71,3 +71,26 @@ Each had five processors, which compilers and tests shared in the first two, on 
 | 2 | all | 581 s | **An increment counted twice**, after a late reply. |
 | 2 | all, with the log, and only `removal` | 134 s | Nothing. |
 | 2 | all, with the log | 579 s | Six reads were refused 54.3 to 55 s into `removal`. |
+
+## Timeouts in moves, traced
+
+**Still open.** With `--only split,move,hold,drain` every round is now judged as calm, where one in six was. That shows the refusals in the first round, on four processors that compilers shared.
+
+| build | rate | requests answered in a round | refused |
+| --- | --- | --- | --- |
+| 0.7.0, release | 4,000 | 43,800 | 0, and every reply within 0.8 s |
+| nearly the same code, `quick` | 4,000 | 32,100 | 12 |
+| with the fixes since, `quick`, three runs | 4,000 | 27,800 to 30,500 | 61, 35 and 1 |
+| the same, three rounds | 1,000 | 13,300 | 9 |
+
+All of them filled the four processors, with 30 to 70 threads waiting for one. The lower rate did not change that, since the followers, queries, queues and takers run as fast as they are answered. A profile is flat: no function has over 4% of it.
+
+A log of the requests that a home had held for over 0.7 s had 1,013 lines for waits at keys that lacked writes, 123 for a lease or the like, and 2 behind a fetch. Takes of stock and walks are not counted.
+
+1. A move sends a cell's requests to another replica, which must first have what that cell's clients were shown.
+2. Sync between the homes was 1 to over 2 s late, so those keys had to be fetched.
+3. Such a fetch starts only after 0.5 s (`is_astray` in `ahead/src/fetches/wants.rs`), since sync mostly brings the write sooner.
+4. Of twelve waits of over 2 s that were read, ten were for the suite's collections of 16,000 members and more. Their pipelines wait behind them, and a write among those gets `UNCERTAIN`.
+
+So this is [sessions-12](sessions-12-a-move-shuts-a-range.md) on starved processors: the old home stops serving before the new one has its last writes. Why the large keys' fetches take so long was not traced.
+Two changes were weighed and not built. Fetching at once while sync is known to be late gains at most 0.5 s, and adds work to a cell that is short of time. A leaving home that serves until the next is level needs a new state in the map.

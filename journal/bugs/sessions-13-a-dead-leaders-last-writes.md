@@ -45,6 +45,9 @@ A home keeps what it lacks of those in memory and in notes, and adds them to its
 **Cost.** Behind a backlog between homes, a cluster client's write, or read of a written hash slot, now takes a round trip to a home where it took none. While no copy is late, a command pays one more atomic load.
 A key that was only read then, in a hash slot with a late write, is refused too after the leader's death.
 
+**On real cells.** A client wrote 80,000 values of 2 kB to a leader whose links carried 300 kB/s, in pipelines of 1,000. Each took 0.7 s on average and 1.1 s at most, on a busy machine.
+After the leader's death, 336 of 1,600 reads gave the value and the rest `BEHIND`, also after both other homes had restarted. All gave the value once it was back.
+
 **What is left.**
 - A leader that is dark, or has no answer within a request's whole wait, answers alone. It must take writes, and the others cannot know.
 - A plain write at the next leader has not seen the missing one. So a `DEL` there does not remove it, and an `INCR`'s reply lacks it.

@@ -197,3 +197,24 @@ impl Executor {
         self.missing.has_any.store(!state.writes.is_empty() || !state.notes.is_empty(), Ordering::Release);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, Tier, Vector};
+    use cellmesh_map::{CellSpec, Change, ClusterId, first_voters};
+
+    use super::*;
+
+    #[test]
+    fn widened_writes_cover_their_hash_slots_and_cross_no_border_of_a_range() {
+        let specs = [CellSpec::new("a", Tier::Core)];
+        let mut map = Map::first(ClusterId(1), 1, &specs, &first_voters(&specs));
+        map.apply(&Change::Split { slot: map.slot_at(Position(0)).id, at: Position(1000) }).unwrap();
+        let point = |at: u64| Border::around(Position(at)..=Position(at));
+        let write = |at, sequence| (point(at), Vector::from_iter([Dot { actor: Actor(1), sequence }]));
+        let writes = Knowledge::from(vec![write(5, 9), write(7, 3), write(2000, 4)]);
+        let wide = widened(&writes, &map);
+        assert!(wide.covers_all(&writes));
+        assert_eq!([0, 999, 1000, 1 << 50].map(|at| wide.least(&point(at)).get(Actor(1))), [9, 9, 4, 0]);
+    }
+}

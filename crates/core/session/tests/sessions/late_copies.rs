@@ -119,6 +119,19 @@ fn the_next_leader_hears_of_a_missing_write_from_the_one_home_that_was_told() {
 }
 
 #[test]
+fn a_write_stays_missing_while_another_home_is_drained_and_admitted_again() {
+    for drained in 0..2 {
+        let (mut world, old, _) = world_with_a_missing_write();
+        for change in [Change::Drain(others(old)[drained].into()), Change::Admit(others(old)[drained].into())] {
+            world.command(change);
+            world.pass(SECOND * 15);
+            let new = next_leader(&mut world, &others(old));
+            assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}k"), "-BEHIND");
+        }
+    }
+}
+
+#[test]
 fn a_write_is_missed_no_longer_once_its_cell_is_retired() {
     let (mut world, old, _) = world_with_a_missing_write();
     world.command(Change::Retire(old.into()));
