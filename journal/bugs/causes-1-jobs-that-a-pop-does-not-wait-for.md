@@ -29,6 +29,7 @@ A mark beside the pushed value hides the element from every command. Each cell t
 | a note at the leader | One disk would have saved elements for days. |
 | a second list | A concurrent `LREM` would be undone, and two cells could both bring an element back. |
 
+A ship that went dark again with 600 jobs in mid-backlog lost 114 of them on 0.7.0, and none now, in one run each.
 A list used to end with its last element that showed, which took the parked ones too. So did an `LTRIM` of all. Each command on a list but a push now costs one more search of its index, which was not timed.
 
 **Still open.**

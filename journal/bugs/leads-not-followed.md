@@ -3,11 +3,27 @@
 **Open.** Model testers saw each once or twice. None has a test.
 
 - `MESH ONCE … BRPOP` over two tags got `CROSSSLOT` while depots were killed. It did not repeat in 7,240 jobs with kills and moves.
-- Behind a backlog, one or two of BullMQ's delayed jobs ran twice. In later runs only those that BullMQ reported as stalled did.
-- An RQ worker's connection was closed when another depot was killed, and its job stayed `queued` and did not run.
-- A Celery client at a ship never heard of a chord that had run, near a clean restart and a pause of a depot. Ten more clean restarts did not show it.
-- In a run with kills and pauses of up to 5 s, 2 of 321 Celery chords from a ship never finished, each for want of one part, and 2 tasks ran twice.
 - After a core went back by its backups and was upgraded again, the return of a ship that had the finish listed all three depots as `restored` anew, after their `MESH ACCEPTLOSS`. A second script did not repeat it.
+
+## Lost jobs
+
+To trace these, 200 Celery chords of three parts and 200 RQ jobs were queued at three depots. Workers at two of them ran these over 40 ms round trips, while the leader was paused six times for 3.2 to 4.8 s and killed twice.
+Each row is one run. There was no ship, and no BullMQ.
+
+| program | RQ jobs `queued` in no queue | parts that never ran, and were not in `unacked` | chords that never ran though all their parts had |
+| --- | --- | --- | --- |
+| 0.7.0 | 2 | 5 | 5 |
+| with [returns](../returning-popped-elements.md) | 0 | 0 | 4 |
+| the same, with no fault | 0 | 0 | 0 |
+
+| lead | verdict |
+| --- | --- |
+| An RQ worker's connection was closed when another depot was killed, and its job stayed `queued`. | [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md): a lost `BLPOP` closed its connection. The same outcome came on 0.7.0, and not with returns. |
+| With kills and pauses, 2 of 321 chords never finished, each for want of one part. | Most likely the same, by the second column. If that part had run, it is the next case. |
+| **Open:** a chord whose parts have all run never finishes. | The workers' logs of both programs show `UNCERTAIN` and `BEHIND`, also in the transaction that joins a part. Celery does not send that again, and fails the chord or leaves it. The errors are true. They were not matched to the chords one by one. |
+| In that run of 321 chords, 2 tasks ran twice. | Not traced. No task ran twice here. |
+| A Celery client at a ship never heard of a chord that had run. | Not traced. A lost message would explain it, such as [P74](P74-messages-go-with-their-client.md) or [causes-2](causes-2-messages-after-many-writes.md). |
+| Behind a backlog, one or two of BullMQ's delayed jobs ran twice. | Not traced. [cclients-7](found-cclients-7-a-finished-job-is-marked-failed.md) fits: a refused script leaves a finished job to be retried or found stalled. |
 
 ## Listed bugs with no marked test
 
@@ -26,6 +42,6 @@ Two have only a test of real cells that `may_fail`, which passes either way: the
 and the copy by `rsync --inplace` of [tvalues-4](tvalues-4-a-restore-by-rsync.md).
 
 Some rows have a marked test for only a part: the overload of [memory-1](memory-1-what-passes-the-budget.md), some waits of [held-1](held-1-writes-to-held-keys-wait-for-links.md), the late replies of [overload-3](overload-3-late-refusals.md),
-the evened counts of [known-27](known-27-a-resting-scan-misses-keys.md), the backlog and dead home of [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md),
+the evened counts of [known-27](known-27-a-resting-scan-misses-keys.md),
 the `BEHIND` of [dcore-3](found-dcore-3-a-far-leaders-return-loses-popped-jobs.md), the scripts of [P74](P74-messages-go-with-their-client.md), the `OOM` of `DEL` in [vtools-6](vtools-6-damage-costs-a-whole-key.md),
 the multiplied entries of [guards-8](guards-8-floods-on-two-lanes.md) and the full size of [storm-2](storm-2-words-are-late-in-a-large-merge.md) have none.
