@@ -33,7 +33,7 @@ faults: build
 
 # Fails each call to the disk in turn. FAILED_CALLS picks the cases that have its words, and NTH_MAX bounds those of one kind.
 failed-calls: packages
-	cargo test --profile quick $(TESTED) --test cells -- --ignored --nocapture each_call_fails_in_turn
+	cargo test --profile tested $(TESTED) --test cells -- --ignored --nocapture each_call_fails_in_turn
 
 promises: build tools $(VENV)/ready
 	CELLMESH=target/release/cellmesh $(VENV)/bin/python tests/promises/check.py $(PROMISES)
@@ -45,8 +45,8 @@ short-promises: build $(VENV)/ready
 	$(MAKE) promises PROMISES='--trials none --seconds 40 --seed 1'
 
 test: packages tools
-	cargo nextest run --cargo-profile quick $(TESTED); status=$$?; \
-		scripts/test.sh --profile quick $(TESTED) --test cells -- --test-threads $(TEST_THREADS) && exit $$status
+	cargo nextest run --cargo-profile tested $(TESTED); status=$$?; \
+		scripts/test.sh --profile tested $(TESTED) --test cells -- --test-threads $(TEST_THREADS) && exit $$status
 
 # The same tests on an overloaded machine, where cells meet faults that no test has planned.
 crowded:
@@ -55,11 +55,11 @@ crowded:
 # Writes this release's folders, backup and courier file, which later releases must open.
 archives: build
 	cp target/release/cellmesh target/released
-	CELLMESH=$(CURDIR)/target/released cargo test --profile quick $(TESTED) --test cells -- --ignored write_a_releases
+	CELLMESH=$(CURDIR)/target/released cargo test --profile tested $(TESTED) --test cells -- --ignored write_a_releases
 
 # Saves the samples of a new protocol. Those of a release never change: see docs/upgrades.md.
 samples: packages
-	CELLMESH_SAVE_SAMPLES=1 cargo test --profile quick $(TESTED) --lib --test types saved_samples
+	CELLMESH_SAVE_SAMPLES=1 cargo test --profile tested $(TESTED) --lib --test types saved_samples
 
 lint: packages
 	cargo fmt --all --check
