@@ -8,4 +8,4 @@
 | 2110006508 | With no fault, a consumer at a ship lacks keys when its time is over. | In the trace it is still working through its pages, at about 4 s for each key of 24 members. It has no wrong value. Why a read takes that long was not traced. |
 | 2110002069 | A depot stays `Joining`. | By its shrunk script, an admission and a restore as in [seeds-7](seeds-7-admissions-that-a-restore-forgets.md). Not traced. |
 
-**Tests.** `cuts_a_full_disk_and_a_retirement_need_no_repair` in `seeds`. `a_consumer_at_a_slow_ship_catches_up_in_time` is expected to fail.
+**Tests.** `cuts_a_full_disk_and_a_retirement_need_no_repair` in `seeds`. `a_consumer_at_a_slow_ship_catches_up_in_time` is expected to fail. It has the same steps under seed 2110006608, since the first seed's timing has changed.
