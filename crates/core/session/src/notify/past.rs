@@ -158,7 +158,7 @@ impl PastCauses {
         numbers.sort_unstable_by(|left: &u64, right| right.cmp(left));
         let untold = numbers.iter().map(|number| &self.kept[(number - self.first_number) as usize]);
         let all = untold.filter(|it| now < it.at + CAUSE_LIFE).flat_map(|it| it.causes.iter().copied());
-        let mut causes = if numbers.len() > 1 { all.unique().collect_vec() } else { all.collect() };
+        let mut causes = if numbers.len() > 1 { last_writes(all) } else { all.collect() };
         if causes.len() > KEYS_TOLD_MAX {
             let rest = causes.split_off(KEYS_TOLD_MAX).into_iter().map(|cause| widened(cause, table));
             let last = BTreeMap::from_iter(rest.sorted().map(|(stretch, dot)| ((stretch, dot.actor), dot)));
@@ -177,7 +177,39 @@ impl PastCauses {
     }
 }
 
+/// Each run's last write at each place, in the order in which those first come. It stands for the earlier ones.
+fn last_writes(causes: impl Iterator<Item = Cause>) -> Vec<Cause> {
+    let (mut last, mut indexes) = (Vec::<Cause>::new(), BTreeMap::new());
+    for (stretch, dot) in causes {
+        let index = *indexes.entry((stretch, dot.actor)).or_insert(last.len());
+        match last.get_mut(index) {
+            Some((_, kept)) => *kept = dot.max(*kept),
+            None => last.push((stretch, dot)),
+        }
+    }
+    last
+}
+
 /// A write to one key raises the knowledge of its whole range.
 fn widened((stretch, dot): Cause, table: &Table) -> Cause {
     (if stretch.start == stretch.end { table.stretch(table.index_of(stretch.start)) } else { stretch }, dot)
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::Position;
+
+    use super::*;
+
+    #[test]
+    fn many_writes_to_few_keys_are_told_as_those_keys() {
+        let (mut past, table, now) = (PastCauses::default(), Table::empty(), Duration::from_secs(1));
+        let cause = |sequence| {
+            (Stretch::from(Position(sequence % 2)..=Position(sequence % 2)), Dot { actor: Actor(1), sequence })
+        };
+        let message = |sequence| Publication { causes: vec![cause(sequence)], ..Publication::default() };
+        (1..=2000).for_each(|sequence| past.add(Actor(1), &message(sequence), &table, now));
+        let told = past.tell_of_message((Actor(1), &message(2000)), &"ship".into(), &table, now);
+        assert_eq!(told, [cause(2000), cause(1999)]);
+    }
 }
