@@ -42,3 +42,31 @@ Deleting a whole hash writes the cuts of earlier resets again as its own, so `un
 
 Dropping outranked cuts inside the merge diverges: the highest may be removed meanwhile. A home's own write does not, and passed 1,000 seeds in each of the model's three modes.
 A trim after every merge gained next to nothing at the home, since each link lists its record too. So a home waits until one run has five cuts. It spares a number with an estate, whose low cuts tell what a dark `SET` had seen.
+
+## What each gains
+
+Two homes and 48 ships that write as much as 240, in a `quick` build, on a machine whose 32 cores had a load of 8 to 42. Each row adds to the one above, and each figure is one run in the calm, with no restarts.
+
+| change | the busier home, ms a second | kB a second to a ship | the hottest counter's metadata, kB |
+| --- | --- | --- | --- |
+| none | 1,787 and 1,574 | 100 and 107 | 21 to 28 |
+| one removal | 1,322, 1,307 and 1,340 | 75 to 85 | 19 to 36 |
+| short lists, and a trim after every merge | 1,237 | 60 | 7 |
+| a trim only at five cuts | 1,119 | 61 | 6 |
+| a window lists a record's parts without copying them first | 992 | 60 | 6 |
+
+Short lists were not timed apart from trims. They matter after restarts: with nine of each ship, that counter's metadata was 225 kB before, and is 10 to 12.
+Listing each record once for each link is still the largest cost.
+
+## Frames that were rejected twice
+
+The collapse's logs had 771 such repairs, all on the three counters that were reset most. **Their cause was not found.** Those counters crossed in pieces, which a number no longer does below 4 MiB.
+
+| guess | result |
+| --- | --- |
+| A frame that is set aside leaves a gap, so a later one lacks its base | 48 random runs with nearly every frame set aside, with sweeps, comparisons and fetches, had three rejections and no repair. |
+| Blocks of similar lists match falsely | 32 runs with lists of 4.8 kB had one burst of rejections. By arithmetic about 1% of such frames fail, which might give 771 first rejections. But the next try has no basis, and cannot fail so. |
+| Two offers of one unit share their files | By the code they do not. |
+| A long vector's voucher leaves out an entry that the ship needs | None was found by reading. |
+
+A rejection does not say why it was made, and only the sender logs the repair. The next trace needs that reason from the receiver.
