@@ -69,4 +69,7 @@ The collapse's logs had 771 such repairs, all on the three counters that were re
 | Two offers of one unit share their files | By the code they do not. |
 | A long vector's voucher leaves out an entry that the ship needs | None was found by reading. |
 
+One false repair was traced and mended, in seed 3110000200. A frame is rejected whole if the peer has stopped a part of its span, and so are those that built on it. Two such stops in a row had the rest repaired. That needs moves, and does not
+single out a key, so it is unlikely to be the collapse's cause.
+
 A rejection does not say why it was made, and only the sender logs the repair. The next trace needs that reason from the receiver.

@@ -52,11 +52,14 @@ impl Sender {
     pub(super) fn handle_rejection(&mut self, rejection: Rejection, replica: &Replica, now: Duration, step: &mut Step) {
         probe!("sync: a frame was rejected");
         let Rejection { span, upto, batch, was_compared } = rejection;
-        // No other way would find a voucher. And a peer that has let a part of the span go rejects the rest with it.
-        let is_blameless = self.vouching.has_fallen_short() || self.running.gaps(&span).next().is_some();
-        let failed = if is_blameless { Vec::new() } else { within(&self.running, &span) };
+        // No other way would find a voucher.
+        let failed = if self.vouching.has_fallen_short() { Vec::new() } else { within(&self.running, &span) };
+        // A peer that has let a part of the span go rejects the rest with it. The frames that built on that still fail too.
+        let is_blameless = self.running.gaps(&span).next().is_some();
         for span in failed {
-            if self.setbacks.retried_from.overlapping(&span).any(|(_, retried_from)| *retried_from <= batch) {
+            if is_blameless {
+                probe!("sync: a frame was rejected for a part that has stopped");
+            } else if self.setbacks.retried_from.overlapping(&span).any(|(_, retried_from)| *retried_from <= batch) {
                 probe!("sync: a span that was rejected twice is repaired");
                 self.repair(&span, Trouble::RejectedTwice, replica, step);
             } else if was_compared {

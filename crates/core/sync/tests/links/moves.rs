@@ -1,9 +1,9 @@
-//! What reads at core cells notice of reading ahead while a slot moves.
+//! What links, and reads at core cells, notice while a slot moves.
 
 use std::time::Duration;
 
 use cellmesh_ahead::Mode;
-use cellmesh_crdt::Spans;
+use cellmesh_crdt::{Border, Position, Spans};
 
 use crate::costs::fill;
 use crate::net::{Net, TICK, everything};
@@ -75,4 +75,26 @@ fn a_home_behind_a_backlog_tells_a_new_partner_at_once() {
     net.run(TICK * 4);
     (0..50).for_each(|number| read(Mode::Strict, &net, partner, &format!("key:{number}")));
     assert!(net.cells[partner].ahead.totals().waits > 0);
+}
+
+/// A frame is rejected whole if a part of it is no longer wanted. That says nothing against the way in which it was made.
+#[test]
+fn spans_that_stop_one_after_the_other_cause_no_repair_of_the_rest() {
+    let from = |sixteenth: u64| Spans::from_iter([Border::around(Position(sixteenth << 60)..=Position(u64::MAX))]);
+    for gap in 1..40 {
+        let mut net = Net::new(2, 1 << 20);
+        net.delay = 4 * TICK;
+        net.connect(0, 1);
+        net.catch_up();
+        for tick in 0..3 * gap + 20 {
+            net.set(0, &format!("key:{tick}"), b"value");
+            if [20, 20 + gap, 20 + 2 * gap].contains(&tick) {
+                net.link(1, 0).set_spans(from(1 + (tick - 20) / gap));
+            }
+            net.tick();
+        }
+        net.link(1, 0).set_spans(from(0));
+        net.catch_up();
+        assert_eq!(net.cells[0].budget.repair_count(), 0, "with {gap} ticks between the stops");
+    }
 }
