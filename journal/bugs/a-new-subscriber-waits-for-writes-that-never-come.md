@@ -13,3 +13,4 @@ A log of held requests showed such a cause over a whole tag, with a sequence num
 **What is left.** With over 512 keys, or 4 MiB of messages in a minute, causes still widen, and a range that was joined in that minute can still refuse reads for 5 s. They could be cut down by a sounding, as guesses are.
 
 **Test.** `many_writes_to_few_keys_are_told_as_those_keys` in `notify/past.rs`.
+The trial then passed in two runs of two, each without its last mix of faults. In the second every split fell on one tag, and the build without the fix, run beside it, refused a script.

@@ -94,3 +94,5 @@ A log of the requests that a home had held for over 0.7 s had 1,013 lines for wa
 
 So this is [sessions-12](sessions-12-a-move-shuts-a-range.md) on starved processors: the old home stops serving before the new one has its last writes. Why the large keys' fetches take so long was not traced.
 Two changes were weighed and not built. Fetching at once while sync is known to be late gains at most 0.5 s, and adds work to a cell that is short of time. A leaving home that serves until the next is level needs a new state in the map.
+
+One more run, of `dead-home` and `removal` on the same processors, was stopped by hand after 290 s with no verdict. Its first round showed nothing. The drain took 205 s, where a whole `removal` run once took 134 s. That was not traced.
