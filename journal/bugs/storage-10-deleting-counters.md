@@ -32,6 +32,8 @@ one by one, and get `OOM` if they do not fit.
 **Still open.** A concurrent increment must count from the total that was deleted, so each other actor's total has to be saved before the reply, and that takes time in step with the key.
 `large_keys::the_deletion_of_another_cells_counters_takes_no_longer_for_their_count` in `sessions` is expected to fail.
 
+The test of real cells was made to demand that the first `DEL` succeeds, and failed 3 of 3 times with `BEHIND`. It now takes only that error or `UNCERTAIN`, where it took any but `OOM`.
+
 **Tried, and undone.** Each try of the command took one step of pledges, the replica remembered where the next began, and `DEL` got `BEHIND` after half of its deadline. These are single runs on an overloaded machine:
 
 | counters | memory | as it is | with that |

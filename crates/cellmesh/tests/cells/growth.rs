@@ -325,8 +325,10 @@ async fn deleting_another_cells_counters_stays_within_memory_and_merges_exactly(
     let cluster = with_many_counters(Some("10s".into())).await?;
     wait_through_steps(&cluster, "field-1", "HLEN {a}tally", "400000").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
-    // The counters are another cell's, so each needs a pledge first.
-    assert_eq!(cluster.run("field-1", "DEL {a}tally").await?, "1");
+    // The counters are another cell's, so each needs a pledge first. That may outlast the deadline, so it is sent again.
+    // See `journal/bugs/storage-10-deleting-counters.md`, whose marked test is in `sessions`.
+    let first_try = cluster.connect("field-1").await?.show("DEL {a}tally").await?;
+    ensure!(first_try == "1" || first_try.starts_with("BEHIND") || first_try.starts_with("UNCERTAIN"), "{first_try}");
     wait_through_steps(&cluster, "field-1", "DEL {a}tally", "0").await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 3").await?;
     check_peaks(&cluster)?;

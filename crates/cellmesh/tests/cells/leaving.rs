@@ -327,7 +327,16 @@ async fn of_two_homes_that_alone_have_a_write_one_is_retired_if_they_run_and_non
             }
             [retire(0).await?, retire(1).await?]
         };
-        assert_eq!(replies.iter().filter(|reply| *reply == "OK").count(), usize::from(are_running), "{replies:?}");
+        let retired_count = replies.iter().filter(|reply| *reply == "OK").count();
+        if are_running && retired_count == 2 {
+            // The first one's heir may have been filled while the second was being asked. It must then have the write.
+            for home in &homes[..2] {
+                cluster.kill(home).await?;
+            }
+            cluster.wait_for_reply(&others[0], "GET stock", "100").await?;
+        } else {
+            assert_eq!(retired_count, usize::from(are_running), "{replies:?}");
+        }
     }
     Ok(())
 }
