@@ -24,7 +24,15 @@ so the cell goes on only to files that are all older than its start. In doubt it
 
 **Found on the way:** a cell started on another cell's data without a word. It now refuses.
 
-**Left.** A cell that is killed while it is displaced leaves no handover. The writes stay in the old folder, and the core lists that disk as lost.
+**Two faults that real mounts showed later.**
+
+- A cell that refilled an empty volume served as soon as it had caught up, and merged the handover at its next try, up to 30 s later. A counter that it had answered as 15 read 5, and a deleted key was back.
+  Trying more often would only narrow that. So a cell that starts with a handover withholds each range until a try that began after the range had caught up. It does not wait for success, or a damaged file would shut the cell for good.
+- A late mount leaves a store beneath it, which has no map if the cell was dark. When the volume was later unmounted, that passed for the cell's own older data. The cell started again on it and served nothing.
+  It now stays if the other folder was never filled and has no write that it lacks.
+
+**Left.** Writes to a range that was released while the ship was dark stay in the handover, since the new disk never takes that range. `handovers_waiting` shows it, and `MESH HOLD` delivers them.
+A cell that is killed while it is displaced leaves no handover. The writes stay in the old folder, and the core lists that disk as lost.
 A handover has the receipts of tokens but not their saved replies, so a repeat gets `UNCERTAIN`, as after a new disk.
 
 Tests: `cells/displaced.rs`.

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Cluster, Cut, ReplyExt};
@@ -144,4 +145,70 @@ async fn the_data_of_another_cell_is_left_alone_and_a_stop_says_where_unsent_wri
     let complaint = complaint_of(&["serve", "--dir", &cluster.folder(SHIP).to_string_lossy()]).await?;
     assert!(complaint.contains("has the data of another cell"), "{complaint}");
     Ok(())
+}
+
+/// Gives the dark ship an empty folder in place of its own, and starts it on that.
+async fn swap_for_an_empty_folder(cluster: &Cluster) -> Result<()> {
+    let data = cluster.folder(SHIP).join("data");
+    fs::rename(&data, cluster.folder("aside"))?;
+    fs::create_dir(&data)?;
+    ensure!(cluster.stop(SHIP).await?.success());
+    cluster.serve(SHIP).await?;
+    wait_for_status(cluster, "handovers_waiting", 1.into()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refilled_cell_serves_nothing_before_it_has_merged_its_handover() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
+    swap_for_an_empty_folder(&cluster).await?;
+    cluster.relay.heal();
+    // Until it serves the key it forwards, and the depot cannot have that write yet.
+    let mut connection = cluster.connect(SHIP).await?;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !connection.run("MESH KEYINFO crates").await?.json::<Value>().is_ok_and(|info| info["served"] == true) {
+        ensure!(Instant::now() < deadline, "the ship never serves the key");
+    }
+    assert_eq!(connection.run("INCRBY crates 1").await?.as_integer(), Some(11));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_cell_does_not_leave_its_data_for_a_folder_that_was_never_filled() -> Result<()> {
+    let (cluster, volume) = ship_with_a_volume().await?;
+    let (data, beneath) = (cluster.folder(SHIP).join("data"), cluster.folder("beneath"));
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.serve(SHIP).await?;
+    cluster.stop(SHIP).await?;
+    fs::rename(&data, &beneath)?;
+    fs::rename(&volume, &data)?;
+    cluster.serve(SHIP).await?;
+    cluster.wait_for_reply(SHIP, "GET crates", "1").await?;
+    cluster.pause(SHIP)?;
+    fs::rename(&data, &volume)?;
+    symlink(&beneath, &data)?;
+    cluster.resume(SHIP)?;
+    let has_looked = async || {
+        ensure!(cluster.log(SHIP)?.contains("starting again on the"));
+        Ok(())
+    };
+    cluster.wait_for("the ship to look at it", has_looked).await?;
+    ensure!(cluster.log(SHIP)?.contains("it was never filled"), "the ship has left its data");
+    assert_eq!(cluster.run(SHIP, "INCRBY crates 10").await?, "11");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handover_for_a_released_range_waits_and_arrives_once_that_is_held_again() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(&cluster, SHIP, "INCRBY {east}crates 10").await?;
+    assert_eq!(cluster.run("core-1", "MESH RELEASE field-1 {east}").await?, "OK");
+    swap_for_an_empty_folder(&cluster).await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(cluster.run("core-1", "MESH HOLD field-1 {east}").await?, "OK");
+    cluster.wait_for_reply_everywhere("GET {east}crates", "10").await?;
+    wait_for_status(&cluster, "handovers_waiting", 0.into()).await
 }

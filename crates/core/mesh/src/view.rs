@@ -27,6 +27,8 @@ pub struct View {
     /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
     /// its disk proves to be an old one.
     pub loading: Spans,
+    /// The part of that which has passed the check, and is only [withheld](crate::Mesh::handle_withheld).
+    pub withheld: Spans,
     /// What its links to the core do not carry, since it has reached its daily quota. Always whole map ranges.
     pub paused: Spans,
     /// The same for its link to each field cell that has reached its own.
@@ -74,6 +76,7 @@ impl View {
             settings_in_doubt: BTreeSet::new(),
             served,
             loading,
+            withheld: Spans::new(),
             paused: Spans::new(),
             paused_by: BTreeMap::new(),
             is_at_quota: false,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
-use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, Tier, Vector};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, RING, Spans, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
@@ -64,6 +64,7 @@ enum Input {
     CarriedSettings(Vec<u8>, oneshot::Sender<Option<Settings>>),
     SettingsToCarry(oneshot::Sender<Vec<Vec<u8>>>),
     Slow(bool),
+    Withheld(Spans),
     UnsentBytes(u64),
     Sought(BTreeSet<CellId>),
     AcceptedLoss(CellId),
@@ -145,6 +146,9 @@ impl MeshHandle {
             .iter()
             .filter(|cell| settings.cell().tier == Tier::Core || cell.name == settings.cell().name);
         described.flat_map(|cell| &cell.holds).for_each(|what| mesh.handle_tag(what));
+        if crate::displaced::has_handovers(&folder.data_path())? {
+            mesh.handle_withheld(Spans::from_iter([RING.clone()]));
+        }
         let (known, canvassed) = (watch::Sender::new(mesh.map().cloned()), watch::Sender::default());
         let consensus = match settings.cell().tier {
             Tier::Core => {
@@ -224,6 +228,11 @@ impl MeshHandle {
     /// Says that an operator gave a hold in these words.
     pub fn note_hold(&self, what: &str) {
         self.inputs.send(Input::Hold(what.into()));
+    }
+
+    /// Says where a handover has yet to be tried. A cell that starts with one serves nothing until it is told this.
+    pub(crate) fn withhold(&self, spans: Spans) {
+        self.inputs.send(Input::Withheld(spans));
     }
 
     /// Says whether this cell keeps holding up requests, so that `MESH FLEET` can show it.
@@ -492,6 +501,7 @@ impl Driver {
                 }
                 Input::Sought(cells) => self.mesh.handle_sought(cells),
                 Input::UnsentBytes(bytes) => self.mesh.handle_unsent_bytes(bytes),
+                Input::Withheld(spans) => self.mesh.handle_withheld(spans),
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
                 Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
                 Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),

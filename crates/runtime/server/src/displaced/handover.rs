@@ -93,6 +93,10 @@ impl Handovers {
     }
 }
 
+pub(crate) fn has_handovers(data: &Path) -> Result<bool> {
+    Ok(!within(data)?.is_empty())
+}
+
 fn within(data: &Path) -> Result<Vec<std::path::PathBuf>> {
     let paths = fs::read_dir(data)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     Ok(paths.into_iter().filter(|path| path.extension().is_some_and(|it| it == EXTENSION)).collect())

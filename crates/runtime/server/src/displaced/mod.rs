@@ -12,15 +12,16 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_crdt::{CellId, RING};
+use cellmesh_crdt::{CellId, RING, Spans, without};
 use cellmesh_durable::{Pinned, named};
 use cellmesh_settings::CellFolder;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
 use self::handover::Handovers;
+pub(crate) use self::handover::has_handovers;
 use crate::control::Intake;
-use crate::{Archive, Syncer, unsent};
+use crate::{Archive, MeshHandle, Syncer, unsent};
 
 /// Nothing that is saved depends on how soon a change is seen.
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -46,6 +47,7 @@ impl Displacement {
         started: SystemTime,
         intake: Intake,
         syncer: &Syncer,
+        mesh: &MeshHandle,
     ) -> Result<Arc<Self>> {
         let this = Arc::new(Self {
             handovers: Handovers { cell: cell.clone(), key: folder.secret()?, intake: intake.clone() },
@@ -58,19 +60,29 @@ impl Displacement {
             handovers_waiting: 0.into(),
         });
         if this.clone().merge_handovers().await? > 0 {
-            let this = this.clone();
-            tokio::spawn(async move {
-                let mut gap = LOOK_GAP / 4;
-                while this.clone().merge_handovers().await.is_ok_and(|waiting| waiting > 0) {
-                    let (mut view, linked) = (this.intake.view.clone(), this.intake.view.borrow().linked.clone());
-                    let relinked = async { view.wait_for(|view| view.linked != linked).await.map(drop) };
-                    tokio::time::sleep(LOOK_GAP / 4).await;
-                    let has_relinked = tokio::time::timeout(gap, relinked).await.is_ok();
-                    gap = if has_relinked { LOOK_GAP / 4 } else { RETRY_GAP_MAX.min(2 * gap) };
-                }
-            });
+            tokio::spawn(this.clone().merge_later(mesh.clone()));
+        } else {
+            mesh.withhold(Spans::new());
         }
         Ok(this)
+    }
+
+    /// A range is served only after a try that began once it had caught up, or clients would miss their own writes.
+    /// It does not wait for that try to succeed, which a damaged file would never let it.
+    async fn merge_later(self: Arc<Self>, mesh: MeshHandle) {
+        let (mut view, mut untried, mut gap) = (mesh.view(), Spans::from_iter([RING.clone()]), LOOK_GAP / 4);
+        loop {
+            let before = view.borrow().clone();
+            if !self.clone().merge_handovers().await.is_ok_and(|waiting| waiting > 0) {
+                return mesh.withhold(Spans::new());
+            }
+            untried = without(&untried, &before.withheld);
+            mesh.withhold(untried.clone());
+            tokio::time::sleep(LOOK_GAP / 4).await;
+            let news = view.wait_for(|view| view.linked != before.linked || !view.withheld.is_empty());
+            let has_news = tokio::time::timeout(gap, news).await.is_ok();
+            gap = if has_news { LOOK_GAP / 4 } else { RETRY_GAP_MAX.min(2 * gap) };
+        }
     }
 
     /// Returns how many are left.
@@ -159,6 +171,14 @@ impl Displacement {
         Ok(confirmed)
     }
 
+    /// Whether starting on that data would shut ranges and gain no write, as with what a late mount has left beneath it.
+    fn would_only_lose(&self, archive: &Archive) -> Result<bool> {
+        let served = self.intake.view.borrow().served.clone();
+        Ok(archive.holdings(&self.cell)?.is_unfilled
+            && !archive.lacks(&served).is_empty()
+            && self.intake.storage.replica().latest(&RING).0.covers_all(&archive.knowledge()))
+    }
+
     /// A folder that has no sound store will be refilled, so it needs only what no other cell has.
     fn hand_over_to(&self, next: &Pinned, must_be_sound: bool) -> Result<()> {
         let scratch = tempfile::tempdir()?;
@@ -171,6 +191,7 @@ impl Displacement {
             Some(archive) => {
                 let own_map = self.intake.view.borrow().map.clone();
                 ensure!(archive.is_of(&self.cell, own_map.as_deref())?, "it has the data of another cell or cluster");
+                ensure!(!must_be_sound || !self.would_only_lose(&archive)?, "it was never filled, and has nothing new");
                 archive.knowledge()
             }
             None => self.confirmed()?,
