@@ -31,7 +31,10 @@ so the cell goes on only to files that are all older than its start. In doubt it
 - A late mount leaves a store beneath it, which has no map if the cell was dark. When the volume was later unmounted, that passed for the cell's own older data. The cell started again on it and served nothing.
   It now stays if the other folder was never filled and has no write that it lacks.
 
-**Left.** Writes to a range that was released while the ship was dark stay in the handover, since the new disk never takes that range. `handovers_waiting` shows it, and `MESH HOLD` delivers them.
+**Left.** While it refills, the cell forwards as any empty disk does, so its clients miss the handover's writes until then. Refusing instead would shut a ship for a whole refill over its link.
+Marked: `displaced::a_cell_that_is_still_refilling_shows_its_handovers_writes_or_refuses`.
+After a lazy unmount, messages name the opened folder as `/`, which is all that the kernel tells.
+Writes to a range that was released while the ship was dark stay in the handover, since the new disk never takes that range. `handovers_waiting` shows it, and `MESH HOLD` delivers them.
 A cell that is killed while it is displaced leaves no handover. The writes stay in the old folder, and the core lists that disk as lost.
 A handover has the receipts of tokens but not their saved replies, so a repeat gets `UNCERTAIN`, as after a new disk.
 

@@ -8,11 +8,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, Cut, ReplyExt};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, Shape};
 use serde_json::Value;
 use walkdir::WalkDir;
 
-use crate::data::run_when_ready;
+use crate::data::{noise, run_when_ready};
 use crate::{PROGRAM, complaint_of, start};
 
 const SHIP: &str = "field-1";
@@ -211,4 +211,21 @@ async fn a_handover_for_a_released_range_waits_and_arrives_once_that_is_held_aga
     assert_eq!(cluster.run("core-1", "MESH HOLD field-1 {east}").await?, "OK");
     cluster.wait_for_reply_everywhere("GET {east}crates", "10").await?;
     wait_for_status(&cluster, "handovers_waiting", 0.into()).await
+}
+
+/// A known bug: an empty disk forwards, and no home has the handover's writes yet.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the ship's own write is missing")]
+async fn a_cell_that_is_still_refilling_shows_its_handovers_writes_or_refuses() {
+    let read = async || -> Result<String> {
+        let cluster = start(1, 1).await?;
+        cluster.relay.isolate(SHIP, Cut::Reset);
+        run_when_ready(&cluster, "core-1", &format!("SET {{crates}}photo {}", noise(0, 4 << 20))).await?;
+        run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
+        swap_for_an_empty_folder(&cluster).await?;
+        cluster.relay.shape(SHIP, Shape { bytes_per_second: Some(100e3), ..Shape::default() });
+        cluster.relay.heal();
+        run_when_ready(&cluster, SHIP, "EXISTS crates").await
+    };
+    assert_eq!(read().await.unwrap(), "1", "the ship's own write is missing");
 }
