@@ -15,10 +15,16 @@ A tool that changes only the attributes of `progress` now makes the folder count
 If `place` was given its owner or mode again after the copy was made, it is still left alone, and `progress` changes over a minute later than it did. That counts as the trace too, and
 `place::tests::a_copy_that_is_put_back_long_after_a_new_mode_shows_too` holds the rule.
 
-**Limit, where no fix is possible.** If the owner or mode really changed, rsync puts the old one back on every file. The folder then has the same bytes, inodes and times as one that was stopped at the time of the copy and given
-that mode just now, which must issue its share. That is the argument for a snapshot. `stock::a_copy_that_is_written_into_a_ships_files_and_takes_back_a_new_mode_issues_nothing` may fail for that reason.
-An rsync that replaces files on a file system without seals is like a snapshot too.
+**A wrong guess.** If the owner or mode really changed, rsync puts the old one back on every file. The folder then has the same bytes, inodes and times as one that was stopped at the time of the copy and given
+that mode just now, so no fix seemed possible. But it has not the same blocks. Setting a file's length frees those that are reserved beyond its end, even if the length stays, and a new mode does not:
+a file of 4 bytes had 256 sectors before and after `chmod`, and 8 after `ftruncate` to 4, on the ext file system and the tmpfs that were tried.
+
+**Third fix.** `progress` has a seal too, and the seal of `place` is twice as long once that is on disk. So a folder of 0.7.0 keeps its number, and gets both at its next start.
+The tests write into the file and set its length, as `rsync --inplace` is known to; rsync itself was not run.
+`stock::a_copy_that_is_written_into_a_ships_files_and_takes_back_a_new_mode_issues_nothing` has lost its mark, and `place::tests::a_copy_that_takes_back_a_new_mode_…` covers the upgrade.
+
+**Limit.** A tool that sets no length and takes back a new mode, as `dd conv=notrunc` and `chmod` would, is like a snapshot. So is an rsync that replaces files on a file system without seals.
 
 **Test.** `a_file_of_an_earlier_release_keeps_its_number_until_the_changing_file_is_replaced` in the settings.
 
-**Cost.** A cell whose `progress` file was deleted counts as restored.
+**Cost.** A cell whose `progress` file was deleted or cut short counts as restored. The seals take 256 KiB.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier, command, may_fail};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier, command};
 use cellmesh_resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -410,17 +410,14 @@ async fn a_copy_that_is_written_over_a_ships_files_issues_nothing() -> Result<()
     Ok(())
 }
 
-/// A known bug: see `journal/bugs/tvalues-4-a-restore-by-rsync.md`. A file system without seals does not show it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_is_written_into_a_ships_files_and_takes_back_a_new_mode_issues_nothing() -> Result<()> {
     // This is what `rsync -a --inplace` does.
     const PUT_BACK: &str = "cp -a data copy; chmod -R g+w data; sleep 2; cat copy/progress >data/progress; \
         touch -r copy/progress data/progress; chmod -R g-w data";
-    let outcome = take_after(|data| shell(data, PUT_BACK)).await.and_then(|taken| {
-        ensure!(taken.starts_with("SHORT this cell's disk is a copy"), "it passes for the original: {taken}");
-        Ok(())
-    });
-    may_fail("it passes for the original", outcome)
+    let taken = take_after(|data| shell(data, PUT_BACK)).await?;
+    assert!(taken.starts_with("SHORT this cell's disk is a copy"), "it passes for the original: {taken}");
+    Ok(())
 }
 
 /// A known bug: the copy cannot tell whether the original has issued since.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -125,8 +125,11 @@ impl Machine {
             let sectors = bytes.chunks_mut(SECTOR_BYTES).zip(now.chunks(SECTOR_BYTES));
             sectors.filter(|_| random.random_bool(chance)).for_each(|(old, new)| old.copy_from_slice(new));
         }
-        if bytes != now {
+        if bytes.len() != now.len() {
             fs::write(self.kept("file", file), bytes)?;
+        } else if bytes != now {
+            // A loss of power frees no blocks that are reserved beyond the end.
+            fs::File::options().write(true).open(self.kept("file", file))?.write_all_at(&bytes, 0)?;
         }
         Ok(())
     }
