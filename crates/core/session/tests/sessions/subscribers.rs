@@ -322,8 +322,8 @@ fn silence(world: &mut World, (cell, peer): (&str, &str), is_silent: bool) {
 fn a_silent_depot_closes_its_subscribers_if_messages_found_no_room() {
     for (from, relay) in [("b", "b"), (FIELD, UPLINK)] {
         let mut world = World::new();
-        let [listener, bystander] =
-            [("c", "news"), ("b", "other")].map(|(at, it)| listen(&mut world, at, &format!("SUBSCRIBE {it}")));
+        let listener = listen(&mut world, "c", "SUBSCRIBE news");
+        let bystanders = ["a", "b", FIELD].map(|cell| listen(&mut world, cell, "SUBSCRIBE other"));
         let earlier = publish(&mut world, (from, "other"), 1, 0);
         world.pass(SECOND);
         silence(&mut world, (relay, "c"), true);
@@ -335,7 +335,7 @@ fn a_silent_depot_closes_its_subscribers_if_messages_found_no_room() {
         let next = listen(&mut world, "c", "SUBSCRIBE news");
         let [news, other] = ["news", "other"].map(|channel| publish(&mut world, (from, channel), 1, 0));
         assert_hears(&mut world, next, &news);
-        assert_hears(&mut world, bystander, &format!("{earlier}; {other}"));
+        bystanders.into_iter().for_each(|it| assert_hears(&mut world, it, &format!("{earlier}; {other}")));
     }
 }
 
@@ -357,7 +357,8 @@ fn a_depots_new_link_closes_the_subscribers_from_before_messages_that_are_not_se
         assert!(listeners.into_iter().all(|listener| world.is_closed(listener)) && !world.is_closed(late));
         let messages = earlier + "; " + &publish(&mut world, ("b", "other"), 1, 0);
         assert_hears(&mut world, bystanders[0], &messages);
-        assert!(!world.is_closed(bystanders[1]));
+        world.pass(SECOND * 15);
+        assert!(!world.is_closed(bystanders[1]) && !world.is_closed(late));
     }
 }
 
@@ -374,7 +375,9 @@ fn a_depot_that_was_cut_off_learns_of_missed_messages_whose_cell_is_dark_or_has_
         world.crash(from);
         world.rejoin("c");
         world.pass(if gap == SECOND { SECOND * 10 } else { SECOND * 3 });
-        assert!(world.is_closed(listener) && !world.is_closed(bystander), "from {from} after {gap:?}");
+        assert!(world.is_closed(listener), "from {from} after {gap:?}");
+        world.pass(SECOND * 15);
+        assert!(!world.is_closed(bystander), "from {from} after {gap:?}");
     }
 }
 
