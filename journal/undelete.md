@@ -58,4 +58,4 @@ The removals of a ship that is back already are still undone. The values that ha
 
 **Tests.** In `types`, `revival` compares each type's dark writes and deadlines with a history that has no deletion: with one undelete, with two, and with the ship back before it. `random_revivals` does that for random histories of numbers, and
 `revival_edges` shows that the first row's histories end alike, and so do those of a ship that is still dark. On real cells there is `transfer::undelete`.
-`revival_edges::a_member_that_a_dark_cell_has_removed_stays_removed` and `a_value_that_had_lost_a_conflict_is_still_listed` are expected to fail.
+`revival_edges::a_member_that_a_dark_cell_has_removed_comes_back` and `only_the_winner_of_a_conflict_comes_back` show [what stays](what-merges-define.md).

@@ -13,3 +13,5 @@
 | Have the asking home fetch and merge the key | It would help behind a backlog, but cuts that home's knowledge for each key, and still needs an end to the wait. |
 
 **Test.** `one_winner::open_bugs::a_home_that_asks_has_the_result_…` in `sessions` is expected to fail.
+
+**[Judged again](../what-merges-define.md).** A fix exists, so it stays an open bug.

@@ -40,4 +40,6 @@ A list used to end with its last element that showed, which took the parked ones
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
 `an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_sorted_sets_id_is_not_popped_while_…` is expected to fail.
-So are the three `…_before_its_job_under_another_tag`, for a set, a sorted set and a group.
+`an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag` shows the limit.
+
+**[Judged again](../what-merges-define.md).** A job under another tag is a limit in the manual. The dark ship's cases stay open.

@@ -15,6 +15,8 @@ The first find was not traced, but a model tester has since seen just that with 
 **Missed at first (dcore-2).** redis-py writes a pipeline of over 6 kB in chunks of whole commands. For that client a redirect now also holds if the next input follows such a chunk within 0.1 s.
 
 **Left.** Any other client's pipeline that arrives in parts, with a gap just between two commands, looks like two pipelines. Holding the redirect over a gap would send a client that follows it round in circles.
-`leaders::any_clients_pipeline_that_comes_in_parts_…` is expected to fail.
+`leaders::the_later_parts_of_a_pipeline_…` shows that.
 
 **Tests.** `leaders::a_pipeline_is_redirected_for_a_key_to_its_end_…` and `a_pipeline_that_redis_py_writes_in_chunks_…` in `sessions`.
+
+**[Judged again](../what-merges-define.md).** The pipeline in parts is a limit in the manual. The false report stays open.

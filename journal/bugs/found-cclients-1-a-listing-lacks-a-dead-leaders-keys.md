@@ -20,6 +20,8 @@ So a client must check that `CLUSTER SLOTS` is the same after the command as bef
 With 20 ms between depots and none to the client, 28 moves and splits gave 18 wrong answers of 924 and 12 of 1,014, against 5 of 2,107 before. The fix was kept, since each death gave wrong answers for over a second.
 Trusting links that seem to work would save the round trip, but not notice a depot that has lost power.
 
-**Tests,** in `sessions/scans.rs`: `the_living_cells_list_a_dead_leaders_keys_or_fail`. The two `a_client_that_asks_each_listed_cell_once_…` are expected to fail.
+**Tests,** in `sessions/scans.rs`: `the_living_cells_list_a_dead_leaders_keys_or_fail`. `a_sum_over_cluster_ports_…` shows what stays.
 
 **A second model's verdict.** The histories hold for a `DBSIZE` or `KEYS` that each cell answers for its own share, at one address. They do not show that no fix exists: `FLUSHALL` and `SCAN` may overlap, so each cell could cover all keys, at a multiple of the work. And an heir could be listed at a new address, as a replica is in Redis Cluster, which such a client would then ask.
+
+**[Judged again](../what-merges-define.md).** It is a limit in the manual.

@@ -12,6 +12,8 @@ It has the same bytes whether or not the parent has just finished at the core, a
 
 **Beside it.** With everything at depots, 21% of dependents waited for RQ's maintenance, against 0.1% on Redis. RQ gives up after one failed watch on its shared registry, and a watch lasts longer here.
 
-**Expected to fail.** `slow_links::a_job_that_a_ship_makes_depend_on_another_is_queued_or_seen_by_that_ones_worker` in `sessions`.
+**Test.** `slow_links::a_dependent_job_and_its_parents_end_…` in `sessions` shows it, and its remedy.
 
 **A second model's verdict.** The two cases hold for as long as a ship decides by itself on the keys that it holds, since it answers before any word of the parent's end can reach it. A linked ship could ask the leader, as a depot does, but the interface rules that out. So the bug follows from the interface, and RQ's promise is the one that it breaks.
+
+**[Judged again](../what-merges-define.md).** It is a limit in the manual.

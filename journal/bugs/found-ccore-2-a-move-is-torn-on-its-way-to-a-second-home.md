@@ -19,3 +19,5 @@ In sync, a frame of up to 1 MB that has transactions crosses in pieces as a whol
 - A transaction passes one of its keys that is set aside for an earlier large value, since that position is not followed meanwhile.
 
 By the code, a group of over 1,024 keys or 1 MB also goes in parts, and so do keys under different leases.
+
+**[Judged again](../what-merges-define.md).** A fix exists, so it stays an open bug.

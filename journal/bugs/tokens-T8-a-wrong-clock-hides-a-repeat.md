@@ -51,3 +51,5 @@ So nothing is listed if the first run was misdated and reached no home in those 
 ship is voided if the ship hears of the first within 7 days.
 
 **A second model's verdict.** A ship that runs on until it links could be mended, so [that part is open](../weakened-promises.md#limits-that-were-doubted).
+
+**[Judged again](../what-merges-define.md).** A fix exists for a ship that runs on until it links, so that part stays an open bug.

@@ -18,4 +18,6 @@ A flag on the deleted life had told reads to ignore all notes, and so also that 
 
 **Tests.** `revival::` in `types` tries its histories with all three mistakes. The third row is `revival_edges::a_deadline_after_the_undelete_replaces_the_one_that_a_dark_write_is_under`.
 The last is `revival_edges::a_returned_ships_read_counts_though_a_deadline_in_the_past_was_cleared_away`.
-**Expected to fail:** `revival_edges::a_returned_ships_read_counts_though_the_expired_stream_was_cleared_away`.
+`revival_edges::an_entry_that_a_returned_ship_had_read_comes_again_…` shows what stays.
+
+**[Judged again](../what-merges-define.md).** It is a limit in the manual.

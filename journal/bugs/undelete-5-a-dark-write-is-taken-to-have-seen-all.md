@@ -17,4 +17,6 @@ Once the ship has heard of the deletion, it holds the same whether or not it had
 | Each assignment stores what it replaced | A new stored form, and more bytes, for every write of every key. |
 | The ship judges the heirs as it merges them | Not built. A merge would have to write, with the knowledge from before the frame, at each cell that first joins the two sides. It does nothing for a ship that returns before the undelete. |
 
-**Expected to fail:** `revival_edges::a_saved_edit_stays_on_a_later_text_that_had_not_seen_it` and `a_saved_value_outlives_a_later_one_that_had_not_seen_it` in `types`.
+**Tests.** The two `revival_edges::a_dark_cells_later_…` in `types` show it.
+
+**[Judged again](../what-merges-define.md).** It now needs `--force`, and the manual says what that does.

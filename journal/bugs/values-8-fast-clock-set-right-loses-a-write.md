@@ -31,3 +31,5 @@ A ship that links could mend its deadlines. That is the second option here, and 
 **Expected to fail:** `clocks::a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right`.
 
 **A second model's verdict.** A ship that links could be mended, so [that part is open](../weakened-promises.md#limits-that-were-doubted).
+
+**[Judged again](../what-merges-define.md).** A fix exists for a ship that runs on until it links, so that part stays an open bug.

@@ -16,3 +16,5 @@ an earlier one makes `TTL` show a time, and the next falls under that after all.
 **Expected to fail:** `overlapping_lives::an_edit_under_a_deadline_ends_though_a_concurrent_text_stays` in `types`.
 
 **A second model's verdict.** One failed fix does not make it a rule. [It is open](../weakened-promises.md#limits-that-were-doubted).
+
+**[Judged again](../what-merges-define.md).** A fix exists, so it stays an open bug.

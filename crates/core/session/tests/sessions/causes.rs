@@ -550,38 +550,27 @@ fn a_script_does_not_wait_for_one_part_of_a_split_tag_to_catch_up_with_the_other
     assert_eq!(world.take(client), "1");
 }
 
-/// What a worker reads of a job under another hash tag, once it has taken that job's id from the queue.
-fn job_under_another_tag(producer: &str, pop: &str) -> String {
-    let mut world = World::new();
-    let homes @ [leader, other] = homes_in_order(&world, "queue");
-    let job = world.key_where(|key| {
-        world.slot_of(key) != world.slot_of("queue") && world.homes(key).iter().all(|home| homes.contains(home))
-    });
-    world.run_at(leader, "XGROUP CREATE {queue}log workers 0 MKSTREAM");
-    assert!(!world.run_at(leader, &producer.replace("JOB", &job)).contains("-ERR"));
-    assert!(world.run_at(other, pop).contains(&job));
-    read_before_sync(&mut world, (other, &format!("HGET {job} state")), &homes)
-}
-
-/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`, also for the next two.
+/// Only a list's element names its job. See `journal/what-merges-define.md`.
 #[test]
-#[should_panic(expected = "the job of a popped id is missing")]
-fn a_sorted_sets_id_is_not_popped_before_its_job_under_another_tag() {
-    let job = job_under_another_tag("MULTI; HSET JOB state queued; ZADD queue 1 JOB; EXEC", "ZPOPMIN queue");
-    assert_ne!(job, "nil", "the job of a popped id is missing");
-}
-
-#[test]
-#[should_panic(expected = "the job of a popped id is missing")]
-fn a_sets_id_is_not_popped_before_its_job_under_another_tag() {
-    let job = job_under_another_tag("MULTI; HSET JOB state queued; SADD queue JOB; EXEC", "SPOP queue");
-    assert_ne!(job, "nil", "the job of a popped id is missing");
-}
-
-#[test]
-#[should_panic(expected = "the job of a popped id is missing")]
-fn a_group_is_not_given_an_id_before_its_job_under_another_tag() {
-    let producer = "MULTI; HSET JOB state queued; XADD {queue}log * job JOB; EXEC";
-    let job = job_under_another_tag(producer, "XREADGROUP GROUP workers one STREAMS {queue}log >");
-    assert_ne!(job, "nil", "the job of a popped id is missing");
+fn an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag() {
+    let queues = [
+        ("ZADD queue 1 JOB", "ZPOPMIN queue"),
+        ("SADD queue JOB", "SPOP queue"),
+        ("XADD {queue}log * job JOB", "XREADGROUP GROUP workers one STREAMS {queue}log >"),
+    ];
+    for ((push, pop), shares_tag) in queues.into_iter().cartesian_product([false, true]) {
+        let mut world = World::new();
+        let homes @ [leader, other] = homes_in_order(&world, "queue");
+        let apart = world.key_where(|key| {
+            world.slot_of(key) != world.slot_of("queue") && world.homes(key).iter().all(|home| homes.contains(home))
+        });
+        let job = if shares_tag { "{queue}job" } else { &apart };
+        world.run_at(leader, "XGROUP CREATE {queue}log workers 0 MKSTREAM");
+        let producer = format!("MULTI; HSET JOB state queued; {push}; EXEC").replace("JOB", job);
+        assert!(!world.run_at(leader, &producer).contains("-ERR"));
+        assert!(world.run_at(other, pop).contains(job));
+        let read = format!("HGET {job} state");
+        let first = read_before_sync(&mut world, (other, &read), &homes);
+        assert_eq!([first, world.run_at(other, &read)], [if shares_tag { "queued" } else { "nil" }, "queued"], "{pop}");
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellmesh_crdt::Tier;
 use cellmesh_map::{CellSpec, Change, ClusterId, Map, first_voters};
 use cellmesh_sim::TaskKind;
+use itertools::Itertools;
 
 use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
@@ -535,10 +536,9 @@ fn a_pipeline_that_redis_py_writes_in_chunks_is_redirected_to_its_end_and_its_re
     assert_eq!(resends.filter(|reply| reply == "OK").count(), 1);
 }
 
-/// A known bug: see `journal/bugs/deciding-12-two-finds-of-a-stress.md`.
+/// They look like new pipelines. See `journal/what-merges-define.md`.
 #[test]
-#[should_panic(expected = "a command has run ahead of one that was redirected")]
-fn any_clients_pipeline_that_comes_in_parts_is_redirected_to_its_end() {
+fn the_later_parts_of_a_pipeline_run_once_their_cell_has_come_to_lead() {
     let mut world = World::meshed(3);
     let old = leader_among(&mut world, &CORES, "k");
     let clients = Vec::from_iter(others(old).into_iter().map(|cell| world.connect_to_cluster_port(cell)));
@@ -549,5 +549,6 @@ fn any_clients_pipeline_that_comes_in_parts_is_redirected_to_its_end() {
         world.pass(SECOND / 20);
     }
     let replies = Vec::from_iter(clients.iter().map(|client| world.receive(*client, 60)));
-    assert!(!replies.concat().contains("OK"), "a command has run ahead of one that was redirected");
+    let turns = replies.iter().map(|replies| replies.split("; ").dedup().join(" "));
+    assert_eq!(Vec::from_iter(turns.sorted()), ["-MOVED", "OK"]);
 }

@@ -276,11 +276,11 @@ fn rest_for_an_hour(world: &mut World) {
     world.sim.run_for(Duration::from_hours(1));
 }
 
-/// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
+/// It looks like one that was given up. See `journal/what-merges-define.md`.
 #[test]
-#[should_panic(expected = "keys are missing")]
-fn a_scan_has_every_key_though_it_rests_for_over_an_hour_while_others_run() {
+fn a_scan_that_rests_for_over_an_hour_lacks_just_the_keys_that_have_changed_leaders() {
     let mut world = filled_world(2);
+    let moved: usize = run_at_cluster_port(&mut world, "c", "DBSIZE").parse().unwrap();
     let mut keys = walk_all(&mut world, &["a", "b"]);
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(80));
@@ -288,7 +288,9 @@ fn a_scan_has_every_key_though_it_rests_for_over_an_hour_while_others_run() {
     rest_for_an_hour(&mut world);
     walk_all(&mut world, &CORES);
     keys.extend(walk(&mut world, "c", Duration::ZERO));
-    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
+    assert!(moved > 0);
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT - moved);
+    assert_eq!(walk_all(&mut world, &CORES).iter().unique().count(), KEY_COUNT);
 }
 
 #[test]
@@ -316,26 +318,24 @@ fn the_living_cells_list_a_dead_leaders_keys_or_fail() {
     }
 }
 
-/// A known bug: see `journal/bugs/found-cclients-1-a-listing-lacks-a-dead-leaders-keys.md`.
+/// Each reply is right for its own moment. See `journal/what-merges-define.md`.
 #[test]
-#[should_panic(expected = "keys are missing")]
-fn a_client_that_asks_each_listed_cell_once_counts_the_keys_of_one_that_dies_in_between() {
-    let mut world = filled_world(3);
-    let counts = ["a", "b"].map(|cell| run_at_cluster_port(&mut world, cell, "DBSIZE").parse::<usize>().unwrap());
-    world.crash("c");
-    world.pass(Duration::from_secs(5));
-    let has_cell_to_ask = run_at_cluster_port(&mut world, "a", "CLUSTER INFO").contains("cluster_size:3");
-    assert!(has_cell_to_ask || counts.iter().sum::<usize>() == KEY_COUNT, "keys are missing");
-}
-
-/// The same bug.
-#[test]
-#[should_panic(expected = "the count is wrong")]
-fn a_client_that_asks_each_listed_cell_once_counts_the_keys_that_change_leaders_in_between() {
-    let mut world = filled_world(2);
+fn a_sum_over_cluster_ports_lacks_a_share_that_changes_leaders_meanwhile_and_the_list_of_slots_shows_that() {
     let count = |world: &mut World, cell| run_at_cluster_port(world, cell, "DBSIZE").parse::<usize>().unwrap();
-    let earlier = count(&mut world, "a") + count(&mut world, "b");
-    world.command(Change::Drain("c".into()));
-    world.pass(Duration::from_secs(20));
-    assert_eq!(earlier + count(&mut world, "c"), KEY_COUNT, "the count is wrong");
+    for dies in [false, true] {
+        let mut world = filled_world(if dies { 3 } else { 2 });
+        let slots = run_at_cluster_port(&mut world, "a", "CLUSTER SLOTS");
+        let [first, second, last] = CORES.map(|cell| count(&mut world, cell));
+        assert!(last > 0 && first + second + last == KEY_COUNT);
+        assert_eq!(run_at_cluster_port(&mut world, "a", "CLUSTER SLOTS"), slots);
+        match dies {
+            true => world.crash("c"),
+            false => world.command(Change::Drain("c".into())),
+        }
+        world.pass(Duration::from_secs(20));
+        assert!(dies || count(&mut world, "c") == 0);
+        assert_ne!(run_at_cluster_port(&mut world, "a", "CLUSTER SLOTS"), slots);
+        assert_eq!(count(&mut world, "a") + count(&mut world, "b"), KEY_COUNT);
+        assert_eq!(world.run_at("a", "DBSIZE"), KEY_COUNT.to_string());
+    }
 }

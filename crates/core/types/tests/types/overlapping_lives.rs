@@ -37,6 +37,14 @@ fn an_edit_under_a_deadline_ends_though_a_concurrent_text_stays() {
     assert_eq!(cell.run("JSON.GET k"), r#"{"n":3}"#, "the expired edit shows");
 }
 
+/// So the merge table does not call for the outcome above.
+#[test]
+fn the_same_edit_ends_in_a_hash_or_by_a_deletion() {
+    play("a: HSET k n 1; merge; a: EXPIRE k 5; a: HSET k m 2; b: HSET k n 3; wait 6; all: HMGET k n m = [3, nil]");
+    let deleted = EDIT_BESIDE_A_TEXT.replace("wait 6", "a: DEL k");
+    play(&format!(r#"{deleted}; all: JSON.GET k = {{"n":3}}"#));
+}
+
 #[test]
 fn an_edit_under_a_deadline_does_not_outlast_a_concurrent_text() {
     play(&format!("{EDIT_BESIDE_A_TEXT}; all: JSON.GET k $.n = [3]; b: EXPIRE k 5; wait 6; all: EXISTS k = 0"));

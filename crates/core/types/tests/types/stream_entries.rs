@@ -10,6 +10,18 @@ use rand::{RngExt, SeedableRng};
 use crate::queues::{after_a_blackout, read_all, sites};
 
 #[test]
+fn a_reader_by_id_passes_over_a_late_entry_and_a_group_is_given_it() {
+    let [mut depot, mut ship] = sites();
+    depot.run("XGROUP CREATE s g $ MKSTREAM");
+    ship.run("XADD s 1 n late");
+    depot.run("XADD s 2 n first");
+    let read = "XREADGROUP GROUP g c STREAMS s >";
+    assert_eq!([depot.run("XREAD STREAMS s 0"), depot.run(read)], ["[[s, [[2-0, [n, first]]]]]"; 2]);
+    depot.hear(&ship);
+    assert_eq!([depot.run("XREAD STREAMS s 2-0"), depot.run(read)], ["nil", "[[s, [[1-0, [n, late]]]]]"]);
+}
+
+#[test]
 fn a_chosen_id_must_be_above_all_that_the_cell_has_seen() {
     let [mut depot, mut ship] = sites();
     assert_eq!(depot.run("XADD s 20270109000000-* n a"), "20270109000000-0");
