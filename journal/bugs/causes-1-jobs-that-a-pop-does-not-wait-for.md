@@ -32,6 +32,13 @@ A mark beside the pushed value hides the element from every command. Each cell t
 A ship that went dark again with 600 jobs in mid-backlog lost 114 of them on 0.7.0, and none now, in one run each.
 A list used to end with its last element that showed, which took the parked ones too. So did an `LTRIM` of all. Each command on a list but a push now costs one more search of its index, which was not timed.
 
+A model tester then found two holes in it:
+
+| find | fix |
+| --- | --- |
+| `DEL` of a list with only parked ids gave 0, and destroyed 80 of them on real cells. A consumer that takes batches by `LRANGE` and `DEL` lost ids that it was never shown. | `DEL` and `UNLINK` spare them, as `LTRIM` does (`a_deletion_takes_no_parked_id`). The price is that a purged queue gets them back with their jobs, as it gets ids that had not arrived. `SET` and a deadline still remove them. |
+| An id that [went back to its queue](../returning-popped-elements.md) was a new push with no precedents, so it was later given without its job. | The pledge keeps them (`an_id_that_has_gone_back_…`). As with `LMOVE`, the new element stores only those that it names. |
+
 **Still open.**
 
 - A ship that goes dark again in mid-backlog can leave an id of a set, a sorted set or a stream whose job is out of reach. They store no precedents.

@@ -31,6 +31,17 @@ pub(crate) fn any(entry: &mut Entry) -> bool {
     entry.may_have(Kind::List) && !sorted(entry.shown()).ranks(PREFIX).is_empty()
 }
 
+/// Deletes a key, but spares a list's parked elements as it would those that have yet to arrive. Returns whether the key existed.
+#[inline]
+pub(crate) fn delete_shown(entry: &mut Entry) -> bool {
+    if !any(entry) || entry.kind().is_some_and(|kind| kind != Kind::List) {
+        return entry.delete();
+    }
+    let length = list::length(entry.shown());
+    list::names(entry.shown(), 0..length).iter().for_each(|name| _ = entry.remove_unit(name));
+    length > 0
+}
+
 /// Whether the key has a parked element.
 #[inline]
 pub fn has_any(key: &mut dyn Key) -> bool {

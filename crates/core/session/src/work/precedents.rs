@@ -169,6 +169,11 @@ impl Precedents {
         self.change(|state| std::mem::take(&mut state.this_try.taken))
     }
 
+    /// Those of the elements that a lone pop has taken in this try.
+    pub fn of_taken(&self) -> Vec<Precedent> {
+        self.change(|state| std::mem::take(&mut state.this_try.unindexed))
+    }
+
     /// Gives the script's dot to the precedents that it has not changed after all, so that none is waited for in vain.
     pub(super) fn keep_promises(&self, locked: &mut Locked) {
         for key in self.state.borrow().iter().flat_map(|state| &state.this_try.promised) {

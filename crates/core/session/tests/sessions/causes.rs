@@ -8,7 +8,7 @@ use cellmesh_replica::Source;
 use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
-use crate::world::{CORES, FIELD, World};
+use crate::world::{CORES, FIELD, World, core_besides};
 
 const MOMENT: Duration = Duration::from_millis(50);
 
@@ -347,6 +347,51 @@ fn a_parked_id_outlasts_its_lists_other_elements_and_restarts_and_wakes_a_waitin
     world.cut(FIELD, &[]);
     assert_eq!(world.receive(worker, 1), "[{own}queue 17]");
     assert_eq!(world.run(worker, "GET {own}job:17"), "x");
+}
+
+#[test]
+fn a_deletion_takes_no_parked_id() {
+    let drain = "MULTI; LRANGE {own}queue 0 -1; DEL {own}queue; EXEC";
+    let mut world = world_with_a_stranded_queue("SET {own}job:17 x; RPUSH {own}queue 17");
+    let uses = [
+        ("LPOP {own}queue", "nil"),
+        ("UNLINK {own}queue", "0"),
+        ("RPUSH {own}queue a b", "2"),
+        ("EXPIRE {own}queue 1000", "1"),
+        (drain, "OK; QUEUED; QUEUED; [[a b] 1]"),
+        ("EXISTS {own}queue", "0"),
+        ("RPUSH {own}queue c", "1"),
+        ("TTL {own}queue", "-1"),
+    ];
+    uses.into_iter().for_each(|(command, reply)| assert_eq!(world.run_at("a", command), reply, "{command}"));
+    world.cut(FIELD, &[]);
+    world.pass(Duration::from_secs(20));
+    let mut left = ["a", FIELD].map(|cell| world.run_at(cell, "LLEN {own}queue")).to_vec();
+    left.extend(["LREM {own}queue 0 c", "LPOP {own}queue"].map(|command| world.run_at("a", command)));
+    assert_eq!(left, ["2", "2", "1", "17"]);
+}
+
+#[test]
+fn an_id_that_has_gone_back_to_its_queue_still_waits_for_its_job() {
+    let mut world = world_with_a_queue_ahead_of_its_job();
+    let homes @ [leader, _] = homes_in_order(&world, "{own}");
+    let asker = core_besides(homes);
+    world.hold_answers(leader, asker, MOMENT * 20);
+    let worker = world.connect(asker);
+    world.send(worker, "BLPOP {own}queue 0");
+    world.pass_behind_backlog(MOMENT * 10);
+    assert_eq!(world.run_at(leader, "MESH READS LOCAL; LLEN {own}queue"), "OK; 0");
+    world.hang_up(worker);
+    world.pass_behind_backlog(Duration::from_secs(4));
+    assert_eq!(world.run_at(leader, "LLEN {own}queue"), "1");
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(30));
+    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at(leader, command));
+    assert_eq!(replies, ["nil", "nil"], "the job of a popped id is missing");
+    world.cut(FIELD, &[]);
+    world.pass(Duration::from_secs(20));
+    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at(leader, command));
+    assert_eq!(replies, ["{own}job", "queued"]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::inspect::size_of_key;
 use crate::kind::Kind;
-use crate::{edge, expiry};
+use crate::{edge, expiry, parked};
 
 /// How much of a key's name an error repeats.
 const NAME_BYTES_SHOWN: usize = 128;
@@ -80,7 +80,7 @@ fn count_existing(keys: &mut Keys, names: Args) -> Outcome {
 }
 
 fn delete(keys: &mut Keys, names: Args) -> Outcome {
-    Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::delete)).count()))
+    Ok(Reply::count(names.iter().filter(|name| keys.with(name, parked::delete_shown)).count()))
 }
 
 fn copy(keys: &mut Keys, args: Args) -> Outcome {

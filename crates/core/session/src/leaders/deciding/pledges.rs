@@ -10,7 +10,7 @@ use std::task::Waker;
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Notes, Refusal};
-use cellmesh_types::Undoing;
+use cellmesh_types::{Precedent, Undoing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub(super) struct Pledge {
     pub undoing: Undoing,
     /// What tells each of its elements from all others of their key.
     pub elements: Vec<u64>,
+    /// The writes that came with them.
+    pub precedents: Vec<Precedent>,
 }
 
 /// What is kept of a pledge in memory.
@@ -108,14 +110,14 @@ impl Executor {
         &self,
         mandate: &Mandate,
         (origin, claim): (&CellId, Ticket),
-        (undoing, elements): (Undoing, Vec<u64>),
+        (undoing, elements, precedents): (Undoing, Vec<u64>, Vec<Precedent>),
         notes: &mut Notes,
         now: Now,
     ) -> Pledged {
         assert_eq!(undoing.elements.len(), elements.len(), "a pop gives what it takes");
         let (position, run) = (Position::of(&undoing.key), self.replica.actor());
         let (grounds, stands) = mandate.minutes.pending.as_ref().and_then(|it| it.grounds_at(position)).unzip();
-        let pledge = Pledge { origin: origin.clone(), claim, run, grounds, undoing, elements };
+        let pledge = Pledge { origin: origin.clone(), claim, run, grounds, undoing, elements, precedents };
         notes.put(&pledge_name(claim.of(origin)), Some(self.tokens.outlasting(&pledge, now)));
         let (dot, stands) = (Dot { actor: run, sequence: 0 }, stands.unwrap_or_else(|| Arc::new(true.into())));
         Pledged { origin: pledge.origin, claim, position, dot, lsn: Lsn::default(), stands, is_of_this_run: true }

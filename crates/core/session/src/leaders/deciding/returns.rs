@@ -271,7 +271,8 @@ impl Orphan {
     /// The write that puts back what nobody else has taken. No client can give its token, since that has no user.
     fn undoing(&self, id: Ticket) -> Work {
         let commands = self.pledge.undoing.commands().zip(&self.taken).rev().filter(|(_, is_taken)| !**is_taken);
-        let steps = commands.map(|(args, _)| Step::Command(encode_request(&args))).collect();
+        let earlier = self.pledge.precedents.iter().map(|it| Step::After(it.clone().into()));
+        let steps = commands.map(|(args, _)| Step::Command(encode_request(&args))).chain(earlier).collect();
         let token = Token { user: Blob::default(), text: id.to_bytes()[..].into(), is_shared: false };
         let attempt = Some(Attempt { token, digest: 0, digest_of_messages: None, ticket: None });
         Work::Script(Script { steps, attempt, ..Script::default() }.into())

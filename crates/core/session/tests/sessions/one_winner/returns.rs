@@ -160,6 +160,28 @@ fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_m
     assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
 }
 
+/// See `journal/bugs/returns-1-a-pledge-stays-with-its-leader.md`.
+#[test]
+#[should_panic(expected = "an element is lost")]
+fn an_element_goes_back_though_its_leader_is_drained_and_retired_while_its_ship_is_dark() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(FIELD, LIST), "5; old");
+    world.hold_answers(first, FIELD, SECOND * 10);
+    let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
+    world.pass(SECOND / 5);
+    world.cut(FIELD, &CORES);
+    assert_eq!(world.receive(client, 1), "-NOREPLICA");
+    world.command(Change::Drain(first.into()));
+    world.pass(SECOND * 90);
+    world.command(Change::Retire(first.into()));
+    world.pass(SECOND * 10);
+    world.crash(first);
+    world.cut(FIELD, &[]);
+    world.pass(SECOND * 30);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "an element is lost");
+}
+
 #[test]
 fn an_element_whose_answer_has_never_left_goes_back_while_its_ship_is_dark() {
     let (mut world, [first, second, _]) = filled(LIST);
