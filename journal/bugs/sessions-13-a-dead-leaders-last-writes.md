@@ -50,7 +50,8 @@ After the leader's death, 336 of 1,600 reads gave the value and the rest `BEHIND
 
 **What is left.**
 - A leader that is dark, or has no answer within a request's whole wait, answers alone. It must take writes, and the others cannot know.
-- A plain write at the next leader has not seen the missing one. So a `DEL` there does not remove it, and an `INCR`'s reply lacks it.
+- A plain write at the next leader has not seen the missing one. So a `DEL` there does not remove it, and an `INCR`'s reply lacks it. On real cells the `DEL` gave 1, and the value was back with its leader.
+  `a_key_that_is_deleted_at_the_next_leader_stays_deleted` is expected to fail. To refuse the `DEL` would make a plain write wait for a dead cell.
 - Notices pass to a new home only in a takeover. If all homes that had one are replaced while no cluster client comes, it is forgotten.
 
 **Tests.** `late_copies::` in `sessions`. They replace a marked test which demanded the value itself, though no running cell has it.

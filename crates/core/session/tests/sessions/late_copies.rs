@@ -64,6 +64,18 @@ fn whatever_reads_a_missing_write_is_refused_until_its_leader_is_back() {
     assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}k"), "new");
 }
 
+/// See `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
+#[test]
+#[should_panic(expected = "a deleted key has come back")]
+fn a_key_that_is_deleted_at_the_next_leader_stays_deleted() {
+    let (mut world, old, new) = world_with_a_missing_write();
+    let is_deleted = run_at_cluster_port(&mut world, new, "DEL {t}k") == "1";
+    world.start_meshed(old);
+    let last = next_leader(&mut world, &CORES);
+    let value = run_at_cluster_port(&mut world, last, "GET {t}k");
+    assert_eq!(value, if is_deleted { "nil" } else { "new" }, "a deleted key has come back");
+}
+
 #[test]
 fn a_missing_write_holds_up_no_other_key_no_plain_write_and_no_other_port() {
     let (mut world, _, new) = world_with_a_missing_write();
