@@ -42,7 +42,7 @@ short-faults: build
 	target/release/cellmesh faults --duration 1m --seed 1
 
 short-promises: build $(VENV)/ready
-	$(MAKE) promises PROMISES='--trials none --seconds 40 --seed 1'
+	$(MAKE) promises PROMISES='--trials none --faults kill,cut --copies 3 --seconds 30 --seed 2'
 
 test: packages tools
 	cargo nextest run --cargo-profile tested $(TESTED); status=$$?; \
