@@ -235,3 +235,26 @@ fn linked_depots_lose_no_append() {
     world.pass(Duration::from_secs(2));
     assert_eq!(CORES.map(|cell| world.run_at(cell, "STRLEN log")), ["60"; 3]);
 }
+
+/// Keys that are merged one by one shatter their range, whose other keys are then told of the leader's writes only now and then.
+#[test]
+fn a_pop_that_passes_over_an_empty_key_is_confirmed_at_once_after_many_fetches() {
+    let homes @ [first, second] = World::meshed(2).homes("{own}");
+    for cell in [first, second, core_besides(homes)] {
+        let mut world = World::meshed(2);
+        let pushes = (0..70).map(|number| format!("RPUSH {{own}}q{number} d e")).join(";");
+        make_overdue(&mut world, FIELD, &pushes, true);
+        for number in 0..70 {
+            if number >= 60 {
+                homes.into_iter().for_each(|home| world.hold_fetches(FIELD, home, Duration::from_millis(2400)));
+            }
+            let pop = format!("LMPOP 2 {{own}}empty{number} {{own}}q{number} LEFT");
+            assert_eq!(world.run_at(cell, &pop), format!("[{{own}}q{number} [d]]"), "at {cell}");
+            // Each was confirmed, so both homes have it.
+            for home in homes {
+                let length = format!("MESH READS LOCAL; LRANGE {{own}}q{number} 0 -1");
+                assert_eq!(world.run_at(home, &length), "OK; [e]", "at {home}");
+            }
+        }
+    }
+}

@@ -37,6 +37,8 @@ pub(crate) struct Decision {
     seats: SmallVec<[Arc<Seat>; 1]>,
     /// The keys that no second home is known to have, each with the index of its lease and the last write that it needs.
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
+    /// The end of the log when it was made, until those have been [narrowed](Self::narrow).
+    narrows_at: Option<Lsn>,
     is_expressed: bool,
     /// The writes that go by express only together.
     _joined: SmallVec<[Arc<Writes>; 1]>,
@@ -101,6 +103,7 @@ impl Mandate {
             _joined: several.collect(),
             seats,
             uncopied,
+            narrows_at: Some(executor.replica.appended()),
             is_expressed: false,
             counted,
             doubt,
@@ -168,6 +171,25 @@ impl Decision {
         self.stragglers.is_some()
     }
 
+    /// Once it is published, each key needs no later write than is published there.
+    ///
+    /// In a range that fetched keys have shattered, a write is published at the keys that it changed, and at the others only seconds later.
+    /// No home could confirm it there until then.
+    #[inline]
+    fn narrow(&mut self, executor: &Executor) {
+        let Some(lsn) = self.narrows_at else { return };
+        let published = executor.replica.published();
+        if published.lsn < lsn {
+            return;
+        }
+        (self.narrows_at, self.is_expressed) = (None, false);
+        self.uncopied.retain(|(_, (key, dot))| {
+            let told = published.knowledge.most(&Border::around_key(Position::of(key), key));
+            dot.sequence = dot.sequence.min(told.get(dot.actor));
+            dot.sequence > 0
+        });
+    }
+
     /// Has all its keys go by express, once it is time. That does not wait for the decisions before it.
     #[inline]
     fn hasten(&mut self, now: Now) {
@@ -223,6 +245,7 @@ impl<T> Unconfirmed<T> {
         let (mut due, mut waiting) = (Vec::new(), SmallVec::<[*const Seat; 8]>::new());
         for _ in 0..self.0.len() {
             let Some((mut decision, reply)) = self.0.pop_front() else { break };
+            decision.narrow(executor);
             decision.hasten(now);
             if decision.awaits_stragglers(now) {
                 self.0.push_back((decision, reply));
