@@ -1,9 +1,10 @@
 //! The members that clients were shown of collections that a backlog has brought ahead of their hash tags.
 //!
 //! A scheduler lists ids, reads their jobs, and drops the ids that have none. So no read says that a key which such a member
-//! [names] is missing, until it has been fetched from that backlog. Members that find no room count as naming every key of their tag.
+//! [names] is missing, until it has been fetched from that backlog. Of members that find no room only a digest of the last word is
+//! kept. When even those are too many, the rest count as naming every key of their tag.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cellmesh_crdt::{Blob, Dot, Key, Position, Vector, hash_tag};
@@ -11,12 +12,15 @@ use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_resp::Reply;
 use cellmesh_types::kind_of;
 use parking_lot::{Mutex, RwLock};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Executor;
 use super::precedents::{names, words, words_of_key};
 
 /// A cell keeps between this many and twice as many.
 const MEMBERS_MAX: usize = 4096;
+/// They take about a mebibyte.
+const DIGESTS_MAX: usize = 100_000;
 const MEMBER_BYTES_MAX: usize = 128;
 /// For this long after a member was shown, word of its backlog may be yet to come.
 const UNANNOUNCED_MS: u64 = 2000;
@@ -25,12 +29,48 @@ const LIFE_MS: u64 = CAUSE_LIFE.as_millis() as u64;
 /// By the start of its tag, its last word and itself: what each member's collection had ahead of the tag, and when that was first shown.
 type Members = BTreeMap<(Position, Blob, Blob), (Vector, u64)>;
 
+/// By the start of their tags, the same of many members together. With too many tags, they count for all.
+type Tags = BTreeMap<Option<Position>, (Vector, u64)>;
+
+/// The members that have found no room.
+#[derive(Default)]
+struct Overflow {
+    /// Of each one's tag and last word.
+    digests: HashSet<u64>,
+    digested: Tags,
+    /// Those that have found no room for a digest either.
+    widened: Tags,
+}
+
+impl Overflow {
+    fn add(&mut self, tag: Position, word: &[u8], ahead: &Vector, shown_ms: u64) {
+        let digest = xxh3_64_with_seed(word, tag.0);
+        if self.digests.len() < DIGESTS_MAX {
+            self.digests.insert(digest);
+        }
+        let tags = if self.digests.contains(&digest) { &mut self.digested } else { &mut self.widened };
+        let tag = Some(tag).filter(|tag| tags.len() < MEMBERS_MAX || tags.contains_key(&Some(*tag)));
+        let (writes, last_ms) = tags.entry(tag).or_default();
+        *last_ms = shown_ms.max(*last_ms);
+        if !writes.covers(ahead) {
+            *writes = writes.join(ahead);
+        }
+    }
+
+    fn naming(&self, tag: Position, key: &[u8]) -> impl Iterator<Item = &(Vector, u64)> {
+        let is_digested = !self.digests.is_empty()
+            && words_of_key(key)
+                .any(|word| self.digests.contains(&xxh3_64_with_seed(word, tag.0)) && is_beyond_tag(word, key));
+        let all = [Some(&self.widened), Some(&self.digested).filter(|_| is_digested)].into_iter().flatten();
+        all.flat_map(move |tags| [Some(tag), None].into_iter().filter_map(|tag| tags.get(&tag)))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Listed {
     /// The later ones first.
     members: RwLock<[Members; 2]>,
-    /// By the start of their tags, the same of the members that have found no room. With too many tags, they count for all.
-    widened: RwLock<BTreeMap<Option<Position>, (Vector, u64)>>,
+    overflow: RwLock<Overflow>,
     /// The time from which on every default read waits for those writes anyway.
     ends_at_ms: AtomicU64,
     /// All that collections have had ahead, and when that last grew. A dark cell's writes are so waited for only once.
@@ -55,9 +95,10 @@ impl Listed {
             return;
         }
         let (mut members, now_ms) = (self.members.write(), key.clock_ms());
+        let mut overflow = self.overflow.write();
         if self.ends_at_ms.swap(now_ms + LIFE_MS, Ordering::AcqRel) <= now_ms {
             *members = Default::default();
-            self.widened.write().clear();
+            *overflow = Overflow::default();
         }
         let mut newest = self.newest.lock();
         if !newest.0.covers(&ahead) {
@@ -66,18 +107,19 @@ impl Listed {
         let (mut unread, mut count, tag) = (vec![reply], 0, *position.tag_range().start());
         while let Some(reply) = unread.pop() {
             let list = reply.as_list().unwrap_or_default();
-            if count == MEMBERS_MAX || list.len() > 2 * MEMBERS_MAX {
-                return self.widen(tag, &ahead, newest.1);
-            }
             unread.extend(list.iter().rev());
             if let Reply::Bulk(member) = reply
                 && member.len() <= MEMBER_BYTES_MAX
                 && let Some(word) = words(member).last()
             {
+                if count == MEMBERS_MAX {
+                    overflow.add(tag, word, &ahead, newest.1);
+                    continue;
+                }
                 if members[0].len() == MEMBERS_MAX {
                     members.swap(0, 1);
-                    for ((tag, ..), (writes, shown_ms)) in std::mem::take(&mut members[0]) {
-                        self.widen(tag, &writes, shown_ms);
+                    for ((tag, word, _), (writes, shown_ms)) in std::mem::take(&mut members[0]) {
+                        overflow.add(tag, &word, &writes, shown_ms);
                     }
                 }
                 // A goal that rose with each listing would never let a read run.
@@ -87,13 +129,6 @@ impl Listed {
                 count += 1;
             }
         }
-    }
-
-    fn widen(&self, tag: Position, ahead: &Vector, shown_ms: u64) {
-        let mut widened = self.widened.write();
-        let tag = Some(tag).filter(|tag| widened.len() < MEMBERS_MAX || widened.contains_key(&Some(*tag)));
-        let (writes, last_ms) = widened.entry(tag).or_default();
-        (*writes, *last_ms) = (writes.join(ahead), shown_ms.max(*last_ms));
     }
 
     /// The writes that may make a missing key exist, if a member names it, and whether they may be coming unannounced.
@@ -110,11 +145,9 @@ impl Listed {
                 }
             }
         }
-        let widened = self.widened.read();
-        for (ahead, shown_ms) in [Some(tag), None].iter().filter_map(|tag| widened.get(tag)) {
+        for (ahead, shown_ms) in self.overflow.read().naming(tag, name) {
             (writes, last_ms) = (writes.join(ahead), last_ms.max(*shown_ms));
         }
-        drop(widened);
         if writes.is_empty() || kind_of(key).is_some() {
             return Default::default();
         }
@@ -130,6 +163,10 @@ impl Listed {
 
 /// Whether a member names the key by more than its tag, which all have. Or `1` would name every key of `{site-1}`.
 fn singles_out(member: &[u8], key: &[u8]) -> bool {
-    let count = |word, text| words_of_key(text).filter(|it| *it == word).count();
-    names(member, key) && words(member).any(|word| count(word, key) > count(word, hash_tag(key).unwrap_or_default()))
+    names(member, key) && words(member).any(|word| is_beyond_tag(word, key))
+}
+
+fn is_beyond_tag(word: &[u8], key: &[u8]) -> bool {
+    let count = |text| words_of_key(text).filter(|it| *it == word).count();
+    count(key) > count(hash_tag(key).unwrap_or_default())
 }

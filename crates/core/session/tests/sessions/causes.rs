@@ -417,6 +417,9 @@ fn the_job_of_a_listed_id_is_awaited_however_many_members_were_listed() {
         }
         world[FIELD].replica.settle().unwrap();
         listings.iter().for_each(|ranks| assert_ne!(world.run_at(FIELD, &format!("ZRANGE {{own}}due {ranks}")), "[]"));
+        let asked_at = world.sim.now;
+        assert_eq!(world.run_at(FIELD, "HGET {own}truck:9001 state"), "nil");
+        assert!(world.sim.now - asked_at < Duration::from_millis(50), "a key that no member names has waited");
         let job = read_before_sync(&mut world, (FIELD, "HGET {own}job:9000 state"), &[home, FIELD]);
         assert_eq!(job, "queued", "{listings:?}");
     }
