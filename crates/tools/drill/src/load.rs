@@ -119,6 +119,8 @@ pub struct Load {
     pub must_be_fresh: bool,
     /// A home will fail after the return, upon which the cell may close the connections that have seen its last writes.
     pub may_be_closed: bool,
+    /// The load may be more than the cell can serve.
+    pub may_be_overloaded: bool,
 }
 
 struct Pending {
@@ -141,7 +143,18 @@ struct Session {
 impl Load {
     pub fn new(oracle: Arc<Oracle>, cell: u16, name: &str, holds_its_keys: bool) -> Self {
         let (name, routing, watched_tags) = (name.to_owned(), Routing::Sessions, BTreeSet::new());
-        Self { oracle, cell, name, holds_its_keys, routing, watched_tags, must_be_fresh: false, may_be_closed: false }
+        let (must_be_fresh, may_be_closed, may_be_overloaded) = (false, false, true);
+        Self {
+            oracle,
+            cell,
+            name,
+            holds_its_keys,
+            routing,
+            watched_tags,
+            must_be_fresh,
+            may_be_closed,
+            may_be_overloaded,
+        }
     }
 
     /// Sends `requests` on a schedule of `per_second`, or else as fast as they are answered.
@@ -267,7 +280,7 @@ impl Load {
             _ if found_nothing => {}
             Some(code) => {
                 let is_late = matches!(code, "BEHIND" | "OVERLOAD");
-                let is_refusal = REFUSALS.contains(&code);
+                let is_refusal = REFUSALS.contains(&code) && (code != "OVERLOAD" || self.may_be_overloaded);
                 let is_allowed = is_refusal && (!self.holds_its_keys || (is_late && may_be_behind));
                 let findings = if is_allowed { &mut tally.refusals } else { &mut tally.forbidden_refusals };
                 findings.add_for(code, format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
@@ -308,7 +321,8 @@ mod tests {
 
     #[test]
     fn a_refusal_is_counted_by_its_first_word_and_never_as_a_wrong_value() -> Result<()> {
-        let (load, mut tally) = (Load::new(Arc::default(), 0, "ship", true), Tally::default());
+        let load = Load { may_be_overloaded: false, ..Load::new(Arc::default(), 0, "ship", true) };
+        let mut tally = Tally::default();
         let key = Key { tag: Tag::Stock, run: 0, model: Model::Counter, number: 0 };
         let request = Pending {
             operation: Operation { key, item: Some(0), effect: None },
@@ -323,8 +337,9 @@ mod tests {
         load.oracle.note_return();
         refuse("BEHIND a backlog")?;
         refuse("NOREPLICA of a held key")?;
+        refuse("OVERLOAD under a light load")?;
         let counts = [tally.refusals, tally.forbidden_refusals, tally.wrong].map(|findings| findings.counts());
-        assert_eq!(counts, ["1 (BEHIND: 1)", "2 (BEHIND: 1, NOREPLICA: 1)", "0"]);
+        assert_eq!(counts, ["1 (BEHIND: 1)", "3 (BEHIND: 1, NOREPLICA: 1, OVERLOAD: 1)", "0"]);
         Ok(())
     }
 }

@@ -24,6 +24,7 @@ pub(super) fn clients(options: &Options, Checker { cells, oracle, .. }: &Checker
         routing: Routing::Pool(if has_slow_link { READ_POOL_FIELD } else { READ_POOL_CORE }),
         watched_tags: if is_dark { Default::default() } else { options.dark_tags() },
         must_be_fresh: matches!(options.reads, Reads::Merged),
+        may_be_overloaded: false,
         ..Load::new(Arc::clone(oracle), cell, cells.name(cell), field.is_some())
     };
     Clients { cells: Arc::clone(cells), mix: Arc::new(Mutex::new(Mix::new(options.recipe(), cell, field))), load }
