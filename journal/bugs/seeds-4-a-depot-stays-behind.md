@@ -24,3 +24,6 @@ A spell that begins with the replicas apart no longer counts as idle, if a round
 that condition, and a second reading found that it let a link stay behind for six minutes with no cause.
 
 **Test.** The shrunk script is in `seeds/shrunk.txt`.
+
+**The 60 s are taken back.** Without them that seed, its shrunk script in 16 timings, the other kept cases and the first 200 seeds all pass now. Why was not traced.
+It was one seed in 18,000, and no run of that size was made. So if a fresh seed fails here, look first whether the missing writes are a late round's.

@@ -1,9 +1,8 @@
 //! The end of every run: all faults stop, and the cluster has a minute to be right. Then it must go quiet.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, RING, Spans};
+use cellmesh_crdt::{RING, Spans};
 use cellmesh_map::{Change, Range, Standing, Status, Version};
 use cellmesh_replica::memory::Fault;
 use itertools::Itertools;
@@ -13,8 +12,6 @@ use crate::world::World;
 const PROMISED_SECONDS: u32 = 60;
 /// A proposal from before the healing may still be on its way for this long.
 const STRAGGLER_SECONDS: u32 = 20;
-/// How much longer the writes that collection made after the healing may take to spread. No read shows them.
-const COLLECTION_SECONDS: u32 = 60;
 const SETTLING: Duration = Duration::from_secs(30);
 const IDLING: Duration = Duration::from_mins(2);
 const SPELLS_MAX: usize = 4;
@@ -34,22 +31,14 @@ impl World {
             self.cells[cell].set_fault(Fault::None);
             self.start(cell);
         }
-        let known = self.all().filter_map(|cell| Some(self.awake(cell)?.replica.latest(&RING).0)).collect_vec();
-        let (earlier, round_steps) = (Knowledge::joined(&known), self.round_steps);
-        if !self.converges_within(STRAGGLER_SECONDS + 1..=PROMISED_SECONDS) && self.round_steps > round_steps {
-            self.demand(self.check_agreement(Some(&earlier)));
-            self.converges_within(1..=COLLECTION_SECONDS);
-        }
-        self.demand(self.check_convergence());
-    }
-
-    /// Runs for the last of these seconds, or until one of them ends with the cluster converged.
-    fn converges_within(&mut self, seconds: RangeInclusive<u32>) -> bool {
-        (1..=*seconds.end()).any(|second| {
+        for second in 1..=PROMISED_SECONDS {
             self.repair_the_map();
             self.run_for(Duration::from_secs(1));
-            seconds.contains(&second) && self.check_convergence().is_ok()
-        })
+            if second > STRAGGLER_SECONDS && self.check_convergence().is_ok() {
+                break;
+            }
+        }
+        self.demand(self.check_convergence());
     }
 
     pub(crate) fn end(&mut self) {
@@ -105,25 +94,17 @@ impl World {
     }
 
     fn check_convergence(&self) -> Result<(), String> {
-        self.check_agreement(None)?;
+        self.map.ranges().try_for_each(|range| self.check_range(range))?;
+        (0..self.cells.len()).try_for_each(|cell| self.check_cell(cell))?;
+        (0..self.keys.all.len()).try_for_each(|key| self.check_replicas(key))?;
         self.all().try_for_each(|cell| self.check_links(cell))
     }
 
-    /// All must show the same values, and know the same of these writes, or else of all.
-    fn check_agreement(&self, writes: Option<&Knowledge>) -> Result<(), String> {
-        self.map.ranges().try_for_each(|range| self.check_range(range, writes))?;
-        (0..self.cells.len()).try_for_each(|cell| self.check_cell(cell))?;
-        (0..self.keys.all.len()).try_for_each(|key| self.check_replicas(key))
-    }
-
-    fn check_range(&self, range: &Range, writes: Option<&Knowledge>) -> Result<(), String> {
+    fn check_range(&self, range: &Range) -> Result<(), String> {
         if let Some(member) = range.members().iter().find(|member| member.status != Status::Active) {
             return Err(format!("{} is still {:?} in {:?}", member.cell, member.status, range.span()));
         }
-        let knowledge = |name| {
-            let known = self.awake(self.index_of(name))?.replica.latest(&range.span()).0;
-            Some(writes.map_or_else(|| known.clone(), |writes| known.meet(writes)))
-        };
+        let knowledge = |name| Some(self.awake(self.index_of(name))?.replica.latest(&range.span()).0);
         let known = range.members().iter().map(|member| (&member.cell, knowledge(&member.cell))).collect_vec();
         let is_level = known.iter().map(|(_, known)| known).all_equal();
         is_level.then_some(()).ok_or_else(|| format!("the replicas know different things: {known:#?}"))
