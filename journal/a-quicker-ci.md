@@ -12,3 +12,6 @@ The tests of real cells stay under `cargo test`, since they share the processors
 | The default faults for the short check of promises | It failed its one run, for an `OVERLOAD` beside slow links and kills. CI runs kills and cuts, and `make promises` the rest. |
 
 Tests that spread over all processors by themselves, such as the first seeds, now meet others that do. That costs time only, since they are deterministic.
+
+**Result,** in one run from a clean clone on 32 processors: 4:45 to build the tests, 2:26 for 2,347 tests across programs, and 10:37 for 478 tests of real cells. The release was done by then. The clients and the short checks take about 3 minutes more.
+That is about 21 minutes, and the aim of 12 is missed. What is left is the tests of real cells, which mostly wait: the load was under 5 towards their end. Their semaphore is first come, first served, and counts an idle cell as a whole processor.

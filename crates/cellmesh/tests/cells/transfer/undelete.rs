@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, Command, Cut, ReplyExt, command};
 use itertools::Itertools;
 
@@ -21,6 +21,17 @@ async fn undelete(cluster: &Cluster, options: &[&str]) -> Result<String> {
     let address = cluster.address(CELL)?;
     let (host, port) = (address.ip().to_string(), address.port().to_string());
     output_of(&[&["undelete", "--host", &host, "--port", &port], options].concat()).await
+}
+
+/// `undelete` goes by the fleet, which shows a cell as dark for a moment after its link is back.
+async fn heal(cluster: &Cluster) -> Result<()> {
+    cluster.relay.heal();
+    let has_no_dark_cell = || async {
+        let fleet = cluster.run(CELL, "MESH FLEET").await?;
+        ensure!(!fleet.contains(r#""dark""#), "{fleet}");
+        Ok(())
+    };
+    cluster.wait_for("the fleet to show no dark cell", has_no_dark_cell).await
 }
 
 async fn write(cluster: &Cluster, cell: &str, lines: &[&str]) -> Result<()> {
@@ -119,7 +130,7 @@ async fn a_key_stays_gone_if_its_deadline_has_passed_or_no_one_deadline_fits_it(
     cluster.relay.isolate("field-1", Cut::Reset);
     cluster.run("field-1", "SADD crew b").await?;
     cluster.run(CELL, "EXPIRE crew 36000").await?;
-    cluster.relay.heal();
+    heal(&cluster).await?;
     cluster.wait_for_reply(CELL, "SCARD crew", "2").await?;
     cluster.run(CELL, "SET permit 1 EX 10").await?;
     let backup = back_up(&cluster, CELL, drive.path()).await?;
@@ -224,7 +235,7 @@ async fn writes_that_only_the_backup_has_yet_do_not_count_twice() -> Result<()> 
     cluster.run(CELL, "DEL rice salt").await?;
     let said = undelete(&cluster, &["--backup", &backup, "--match", "*", "--force"]).await?;
     assert!(said.ends_with("restored 1 keys; left 2 not merged yet\n"), "{said}");
-    cluster.relay.heal();
+    heal(&cluster).await?;
     for (read, expected) in [("GET rice", "3"), ("HGET new field", "3"), ("GET salt", "10")] {
         cluster.wait_for_reply_everywhere(read, expected).await?;
     }
@@ -270,7 +281,7 @@ async fn a_later_backup_of_a_cell_that_was_cut_off_brings_no_old_value_back() ->
     cluster.run("field-1", "INCRBY rice 100").await?;
     let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
     let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
-    cluster.relay.heal();
+    heal(&cluster).await?;
     cluster.wait_for_reply_everywhere("GET rice", "111").await?;
     cluster.wait_until_caught_up().await?;
     cluster.run(CELL, "DEL note rice jobs").await?;
@@ -313,7 +324,7 @@ async fn a_job_that_was_popped_before_all_backups_stays_gone() -> Result<()> {
     cluster.run("field-1", "RPUSH more load").await?;
     let depot = back_up(&cluster, CELL, &drive.path().join("depot")).await?;
     let ship = back_up(&cluster, "field-1", &drive.path().join("ship")).await?;
-    cluster.relay.heal();
+    heal(&cluster).await?;
     cluster.wait_for_reply_everywhere("LRANGE more 0 -1", "[load]").await?;
     cluster.wait_until_caught_up().await?;
     cluster.run(CELL, "DEL more").await?;
@@ -368,7 +379,7 @@ async fn nothing_is_written_unasked_beside_a_dark_holder_and_what_cannot_come_ba
     // Writes to one key in a row would count as one.
     let apart = |member| [format!("SADD {{east}}large {member}"), "EXISTS other".into()].map(Command::from);
     run_all(&cluster, CELL, (0..280_000).flat_map(apart)).await?;
-    cluster.relay.heal();
+    heal(&cluster).await?;
     cluster.wait_for_reply("ship", "SCARD {east}large", "280000").await?;
     cluster.wait_until_caught_up().await?;
     let backup = back_up(&cluster, CELL, drive.path()).await?;
