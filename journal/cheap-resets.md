@@ -76,3 +76,8 @@ One false repair was traced and mended, in seed 3110000200. A frame is rejected 
 single out a key, so it is unlikely to be the collapse's cause.
 
 A rejection does not say why it was made, and only the sender logs the repair. The next trace needs that reason from the receiver.
+
+## On an idle machine
+
+One run of a release build, with nine restarts of 48 ships on 2 Mbit/s links: in the calm a home took 758 and 782 ms a second, and the hot counter's lag stayed under 2.9 s.
+It was stopped during the return, so that phase and the check of every counter gave no verdict.
