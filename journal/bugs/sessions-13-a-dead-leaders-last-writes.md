@@ -31,7 +31,7 @@ After a failover beside a backlog, cluster clients wait for each key that the ba
 The write is saved, so an error would be false, and a resend would count it twice. It is the *read* that must be refused.
 
 When a copy is late, the leader sends the homes a *notice*: the key's position and the dot. It goes as forwarded work, which passes a backlog, and the reply leaves once one home has taken it.
-A home keeps what it lacks of those in memory and in notes, and adds them to its answer to a takeover. A cluster port then refuses whatever reads such a key, at once if the writer is down. Plain writes go on.
+A home keeps what it lacks of those in memory and in notes, and adds them to its answer to a takeover. A cluster port then refuses whatever uses such a key, at once if the writer is down.
 
 | choice | why |
 | --- | --- |
@@ -39,7 +39,8 @@ A home keeps what it lacks of those in memory and in notes, and adds them to its
 | A message of its own, and not a part of the lease's next round | That would add up to 250 ms to each write behind a backlog. |
 | The leader's log is synced first | A home would wait for ever for a write that a crash has undone. |
 | The home answers before its own sync | A slow disk is a common cause of late copies. To lose the notice, every home that took it must crash within that sync, and the leader too. |
-| Not a part of the lead's debt | A debt ends with its layout, binds writes, and goes once its writes are out of reach. A notice must do none of that. |
+| Not a part of the lead's debt | A debt ends with its layout, and goes once its writes are out of reach. A notice must do neither. |
+| Plain writes are refused too, unless the cell is dark | At first they went on, so as not to wait for a dead cell. On real cells a `DEL` then gave 1, and the value was back with its leader. An `INCR`'s reply lacks the write, and a `SET` of a counter is added to it, as in tsess-4. |
 | A notice names the writer's disk | It is dropped when that disk is replaced, restored or damaged, or the cell is retired. `LostDisks::may_have_taken` would also have dropped the notices of the cell's later runs. A takeover in which the writer answers drops what that lacks. |
 
 **Cost.** Behind a backlog between homes, a cluster client's write, or read of a written hash slot, now takes a round trip to a home where it took none. While no copy is late, a command pays one more atomic load.
@@ -50,8 +51,6 @@ After the leader's death, 336 of 1,600 reads gave the value and the rest `BEHIND
 
 **What is left.**
 - A leader that is dark, or has no answer within a request's whole wait, answers alone. It must take writes, and the others cannot know.
-- A plain write at the next leader has not seen the missing one. So a `DEL` there does not remove it, and an `INCR`'s reply lacks it. On real cells the `DEL` gave 1, and the value was back with its leader.
-  `a_key_that_is_deleted_at_the_next_leader_stays_deleted` is expected to fail. To refuse the `DEL` would make a plain write wait for a dead cell.
 - Notices pass to a new home only in a takeover. If all homes that had one are replaced while no cluster client comes, it is forgotten.
 
 **Tests.** `late_copies::` in `sessions`. They replace a marked test which demanded the value itself, though no running cell has it.

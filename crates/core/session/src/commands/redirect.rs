@@ -193,7 +193,7 @@ impl Session {
         indexes.find(|index| !leads[*index].is_confirmed(now)).map(Detour::Handover)
     }
 
-    /// What a read lacks of earlier leaders' last writes, and what becomes of it unless that is fetched.
+    /// What a command lacks of earlier leaders' last writes, and what becomes of it unless that is fetched.
     fn missing_in(&self, span: &Span) -> Option<(Knowledge, Detour)> {
         let (writes, is_in_reach) =
             self.service.executor.missing_in(span).filter(|_| self.ahead.mode != ReadMode::Local)?;
@@ -211,13 +211,15 @@ impl Session {
     ) -> Option<Detour> {
         let detour = self.detour_for(positions, now)?;
         let (Detour::Debt, Some(layout)) = (&detour, &self.pass.layout) else { return Some(detour) };
-        let (executor, reads) = (&self.service.executor, reads());
+        // Even an overwrite or a deletion takes away only what it has seen. But a dark cell must take writes.
+        let executor = &self.service.executor;
+        let needs_missing = reads() || !executor.leaders.is_alone();
         let detours = keys(self).into_iter().filter_map(|key| {
             let position = Position::of(&key);
             let span = Border::around_key(position, &key);
             let lacks = |need: &Knowledge| !executor.poll_cover(&key, need, self.id, waker, now);
             let is_owed = lacks(&layout.leads[layout.index_of(position.hash_slot())].debt.within(&span));
-            let missing = reads.then(|| self.missing_in(&span)).flatten().filter(|(writes, _)| lacks(writes));
+            let missing = needs_missing.then(|| self.missing_in(&span)).flatten().filter(|(writes, _)| lacks(writes));
             missing.map(|(_, detour)| detour).or(is_owed.then_some(Detour::Debt))
         });
         detours.max_by_key(Detour::is_refusal)

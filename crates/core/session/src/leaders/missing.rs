@@ -1,7 +1,7 @@
 //! The writes that leaders have shown to cluster clients and given [notice](super::notices) of, and that have yet to arrive here.
 //!
-//! A home keeps them on disk, and passes them to whoever takes over. A cluster client's read of such a key is refused until
-//! the write has come, or is gone for good: its cell was retired, or has lost the disk. Plain writes go on.
+//! A home keeps them on disk, and passes them to whoever takes over. A cluster client's command on such a key is refused
+//! until the write has come, or is gone for good: its cell was retired, or has lost the disk. A dark cell still takes plain writes.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};

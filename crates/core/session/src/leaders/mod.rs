@@ -242,6 +242,11 @@ impl Leaders {
         self.facts.lock().up.clone()
     }
 
+    /// Whether it knows of no other.
+    pub fn is_alone(&self) -> bool {
+        self.facts.lock().up.len() <= 1
+    }
+
     /// The core cells that this one has a link to.
     fn linked(&self) -> BTreeSet<CellId> {
         let facts = self.facts.lock();

@@ -6,7 +6,7 @@ use cellmesh_map::Change;
 use cellmesh_sim::TaskKind;
 
 use crate::leaders::{leader_among, others, run_at_cluster_port};
-use crate::world::{CORES, World};
+use crate::world::{CORES, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -64,9 +64,7 @@ fn whatever_reads_a_missing_write_is_refused_until_its_leader_is_back() {
     assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}k"), "new");
 }
 
-/// See `journal/bugs/sessions-13-a-dead-leaders-last-writes.md`.
 #[test]
-#[should_panic(expected = "a deleted key has come back")]
 fn a_key_that_is_deleted_at_the_next_leader_stays_deleted() {
     let (mut world, old, new) = world_with_a_missing_write();
     let is_deleted = run_at_cluster_port(&mut world, new, "DEL {t}k") == "1";
@@ -77,14 +75,25 @@ fn a_key_that_is_deleted_at_the_next_leader_stays_deleted() {
 }
 
 #[test]
-fn a_missing_write_holds_up_no_other_key_no_plain_write_and_no_other_port() {
+fn no_write_passes_a_missing_one_unless_its_cell_is_dark() {
+    let (mut world, old, new) = world_with_a_missing_write();
+    for write in ["SET {t}k 5", "UNLINK {t}other {t}k", "APPEND {t}k x", "MESH ONCE t DEL {t}k", "EXPIRE {t}k 9"] {
+        assert_eq!(run_at_cluster_port(&mut world, new, write), "-BEHIND", "{write}");
+    }
+    assert_eq!(run_at_cluster_port(&mut world, new, "MULTI; DEL {t}k; EXEC"), "OK; -BEHIND; -EXECABORT");
+    assert_eq!(world.run_at(new, "MGET {t}k {t}other"), "[old old]");
+    world.crash(core_besides([old, new]));
+    world.pass(SECOND * 10);
+    assert_eq!(run_at_cluster_port(&mut world, new, "SET {t}k dark"), "OK");
+}
+
+#[test]
+fn a_missing_write_holds_up_no_other_key_no_local_session_and_no_other_port() {
     let (mut world, _, new) = world_with_a_missing_write();
-    assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}other; MESH READS LOCAL; GET {t}k"), "old; OK; old");
-    assert_eq!(world.run_at(new, "GET {t}k"), "old");
-    assert_eq!(
-        run_at_cluster_port(&mut world, new, "SET {t}k newer; MULTI; SET {t}k last; EXEC"),
-        "OK; OK; QUEUED; [OK]"
-    );
+    assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}other; SET {t}other x"), "old; OK");
+    let local = "MESH READS LOCAL; GET {t}k; SET {t}k newer; MULTI; SET {t}k last; EXEC";
+    assert_eq!(run_at_cluster_port(&mut world, new, local), "OK; old; OK; OK; QUEUED; [OK]");
+    assert_eq!(world.run_at(new, "GET {t}k; DEL {t}k"), "last; 1");
 }
 
 #[test]
