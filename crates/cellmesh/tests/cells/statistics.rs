@@ -34,6 +34,9 @@ async fn the_slow_log_says_whether_a_command_ran_long_or_waited_for_a_link() -> 
     client.run("SET elsewhere 1").await?;
     let (command, micros) = last_slow(&mut client, "link").await?;
     assert!(command == "[SET, elsewhere, 1]" && (390_000..4_000_000).contains(&micros), "{command}: {micros}");
+    let waits = info(&mut client, "waits").await?;
+    let total = waits.lines().find_map(|line| line.strip_prefix("wait_link_usec:")).context(waits.clone())?;
+    assert!(total.trim().parse::<i64>()? >= micros, "{waits}");
 
     client.run("SLOWLOG RESET").await?;
     client.run("CONFIG SET slowlog-log-slower-than 2000").await?;

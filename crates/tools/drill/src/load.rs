@@ -62,6 +62,13 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Those of all its requests.
+    pub fn latencies(&self) -> Latencies {
+        let mut all = self.writes.clone();
+        [&self.reads, &self.late_reads].into_iter().for_each(|reads| all.absorb(reads));
+        all
+    }
+
     pub fn absorb(&mut self, other: Self) {
         self.writes.absorb(&other.writes);
         self.reads.absorb(&other.reads);

@@ -159,9 +159,14 @@ impl Running {
         groups
     }
 
-    /// Ends the load that goes on until it is stopped, and waits for the rest. Returns as soon as some has failed.
-    pub async fn finish(&mut self) -> Result<()> {
+    /// Ends the load that goes on until it is stopped.
+    pub fn stop(&self) {
         self.stop.store(true, Relaxed);
+    }
+
+    /// The same, and waits for the rest. Returns as soon as some has failed.
+    pub async fn finish(&mut self) -> Result<()> {
+        self.stop();
         while let Some(task) = self.tasks.join_next().await {
             task??;
         }

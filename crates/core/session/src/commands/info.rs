@@ -10,10 +10,10 @@ use itertools::Itertools;
 use super::server::{REDIS_VERSION, mode};
 use super::{fields, keyword, unknown_subcommand};
 use crate::connection::{Next, Session};
-use crate::stats::Tally;
+use crate::stats::{Tally, WAIT_NAMES};
 
 /// As in Redis, these are given only if they are asked for, by name or with `all`.
-const RARE_SECTIONS: [&str; 2] = ["commandstats", "latencystats"];
+const RARE_SECTIONS: [&str; 3] = ["commandstats", "latencystats", "waits"];
 
 pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let (service, wanted) = (&session.service, args.iter().map(|arg| keyword(arg)).collect_vec());
@@ -24,7 +24,7 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         service.stats.tallies().iter().map(|(name, tally)| describe(name, tally)).join(" ")
     };
     // Spaces part the fields.
-    let sections: [(&str, &dyn Fn() -> String); 12] = [
+    let sections: [(&str, &dyn Fn() -> String); 13] = [
         ("Server", &|| {
             format!(
                 "redis_version:{REDIS_VERSION} server_name:cellmesh cellmesh_version:{} redis_mode:{} cell:{} uptime_in_seconds:{}",
@@ -60,6 +60,11 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("Commandstats", &|| each_command(describe_calls)),
         ("Errorstats", &|| errors().map(|(word, count)| format!("errorstat_{word}:count={count}")).join(" ")),
         ("Latencystats", &|| each_command(describe_percentiles)),
+        ("Waits", &|| {
+            let tallies = service.stats.tallies();
+            let micros = |wait: usize| tallies.values().map(|tally| tally.wait_nanos[wait]).sum::<u128>() / 1000;
+            WAIT_NAMES.iter().enumerate().map(|(wait, name)| format!("wait_{name}_usec:{}", micros(wait))).join(" ")
+        }),
         ("Cluster", &|| format!("cluster_enabled:{}", u8::from(session.is_on_cluster_port()))),
         ("Keyspace", &|| {
             let keys = service.stats.keys.ask(executor, names("keyspace"), now).filter(|keys| keys.count > 0);

@@ -297,7 +297,7 @@ impl Session {
         followed.turn_to(Wait::Queue, uptime);
         let Followed { name, quote, calls, failed_calls, ran, waits, is_blocking, .. } = followed;
         let (stats, took, turn) = (&self.service.stats, waits.total(), self.stopwatch.turn);
-        stats.count(name, (calls, failed_calls), ran, took);
+        stats.count(name, (calls, failed_calls), ran, &waits);
         if stats.slow_log.is_slow(took) && !is_blocking {
             let unix_ms = turn.unix_ms + uptime.saturating_sub(turn.uptime).as_millis() as u64;
             let client_name = self.name.as_deref().unwrap_or_default().to_vec();

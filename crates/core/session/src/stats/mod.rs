@@ -11,7 +11,7 @@ use std::time::Duration;
 pub(crate) use keys::KeyCount;
 pub use latency::Latencies;
 use parking_lot::Mutex;
-pub(crate) use slow_log::{Quote, SlowCommand, SlowLog, Wait, Waits};
+pub(crate) use slow_log::{Quote, SlowCommand, SlowLog, WAIT_NAMES, Wait, Waits};
 
 /// Each thread counts in one of these, so that they seldom share a lock or a line of the cache.
 const SHARDS: usize = 16;
@@ -38,11 +38,13 @@ pub(crate) struct Tally {
     pub ran: Duration,
     /// From each request to its reply.
     pub latencies: Latencies,
+    /// How much of that went to each [`Wait`].
+    pub wait_nanos: [u128; 5],
 }
 
 impl Stats {
-    /// Counts calls that each took this long, and of which so many failed.
-    pub fn count(&self, name: &'static str, (calls, failed_calls): (u64, u64), ran: Duration, took: Duration) {
+    /// Counts calls that each waited like this, and of which so many failed.
+    pub fn count(&self, name: &'static str, (calls, failed_calls): (u64, u64), ran: Duration, waits: &Waits) {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static SHARD: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SHARDS);
         let mut tallies = self.shards[SHARD.with(|shard| *shard)].0.lock();
@@ -53,7 +55,10 @@ impl Stats {
         let tally = &mut tallies[index].1;
         tally.failed_calls += failed_calls;
         tally.ran += ran;
-        tally.latencies.count(calls, took);
+        tally.latencies.count(calls, waits.total());
+        for (nanos, (_, each)) in tally.wait_nanos.iter_mut().zip(waits.named()) {
+            *nanos += each.as_nanos() * u128::from(calls);
+        }
     }
 
     /// Each command that has been called.
@@ -65,6 +70,7 @@ impl Stats {
                 total.failed_calls += tally.failed_calls;
                 total.ran += tally.ran;
                 total.latencies.add(&tally.latencies);
+                total.wait_nanos.iter_mut().zip(tally.wait_nanos).for_each(|(nanos, more)| *nanos += more);
             }
         }
         totals

@@ -27,6 +27,9 @@ pub(crate) enum Wait {
     Backlog,
 }
 
+/// Each [`Wait`], as users see it.
+pub(crate) const WAIT_NAMES: [&str; 5] = ["running", "queue", "disk", "link", "backlog"];
+
 /// The time of each [`Wait`].
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Waits([Duration; 5]);
@@ -37,7 +40,7 @@ impl Waits {
     }
 
     pub fn named(&self) -> impl Iterator<Item = (&'static str, Duration)> {
-        ["running", "queue", "disk", "link", "backlog"].into_iter().zip(self.0)
+        WAIT_NAMES.into_iter().zip(self.0)
     }
 
     pub fn total(&self) -> Duration {

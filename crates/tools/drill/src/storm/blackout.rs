@@ -79,12 +79,12 @@ impl Host {
         self.finish(backlog).await?;
 
         self.announce(&"Restarting every cell");
-        let own = self.own_cells();
+        let (own, start) = (self.own_cells(), Instant::now());
         cells.restart(&own).await?;
         self.meeting.wait().await?;
         let is_ready = |cell: &u16| cells.check_ready(*cell, layout.dark_cells().contains(cell));
         self.wait_long("the cells to serve again", || try_join_all(own.iter().map(is_ready))).await?;
-        self.meeting.wait().await?;
+        self.report_finishes("serving after the restart", start).await?;
         let merges = self.parts.iter().zip(dark_times_ns).map(|(part, dark_ns)| part.merges(layout, dark_ns));
         Ok(try_join_all(merges).await?.into_iter().flatten().collect())
     }
@@ -94,14 +94,15 @@ impl Host {
         if !self.meeting.is_first || self.layout.options.no_moves {
             return Ok(());
         }
-        let tags = dark_tags(&self.cells, &self.layout);
+        let (tags, start) = (dark_tags(&self.cells, &self.layout), Instant::now());
         reshape::set_apart(&self.cells, &tags).await?;
         let (moved, failed): (Vec<_>, Vec<_>) =
             reshape::split_and_move(&self.cells, &tags).await?.into_iter().partition_result();
         self.note(format!(
-            "in the dark: {} tags were split, and {} copies moved",
+            "in the dark: {} tags were split, and {} copies moved, in {:.0?}",
             tags.len(),
-            moved.iter().sum::<usize>()
+            moved.iter().sum::<usize>(),
+            start.elapsed()
         ));
         if let Some(first) = failed.first() {
             self.note(format!("{} slots did not move as asked, such as: {first:#}", failed.len()));

@@ -1,20 +1,31 @@
 //! The foreground load of one host, and how the hosts measure it together, period by period.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::Result;
 use cellmesh_harness::Findings;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::Host;
 use super::report::{LoadFigures, Period};
 use super::stock::hot_increment;
+use super::usage::Meter;
 use crate::homes::Homes;
 use crate::load::{Routing, Tally};
 use crate::traffic::Running;
+
+/// Load is stopped once this share of it has been refused in each of so many periods in a row. The run has then failed,
+/// but goes on to its checks.
+const COLLAPSE: (f64, usize) = (0.05, 9);
+
+/// What the first host tells all after a period.
+#[derive(Serialize, Deserialize)]
+struct Verdict {
+    are_done: bool,
+    has_collapsed: bool,
+}
 
 /// How much load to send, and where.
 #[derive(Clone, Copy)]
@@ -87,14 +98,13 @@ impl Host {
         let work = async { work.await.inspect(|_| is_done.store(true, Relaxed)) };
         let measure = async {
             let (mut periods, mut start) = (Vec::new(), Instant::now());
-            let mut used = HashMap::new();
-            self.processor_seconds_since(&mut used);
+            let (mut meter, mut bad_periods) = (Meter::default(), 0);
+            self.read_usage(&mut meter).await?;
             for passed in 1.. {
                 sleep_until(start + self.layout.options.period).await;
                 self.cells.cluster.check_alive()?;
                 let seconds = std::mem::replace(&mut start, Instant::now()).elapsed().as_secs_f64();
-                let processor_seconds = self.processor_seconds_since(&mut used);
-                let own = Period { seconds, tallies: running.take(|cell| self.group_of(cell)), processor_seconds };
+                let own = self.end_period(seconds, running, &mut meter).await?;
                 let combine = |all: Vec<(Period, Vec<String>, bool)>| {
                     let (mut period, mut merged, mut are_done) =
                         (Period { seconds, ..Period::default() }, vec![], true);
@@ -116,13 +126,23 @@ impl Host {
                     if !merged.is_empty() {
                         self.announce(&format_args!("  merged: {}", merged.join(", ")));
                     }
+                    bad_periods = if figures.refused_share() > COLLAPSE.0 { bad_periods + 1 } else { 0 };
+                    let has_collapsed = bad_periods == COLLAPSE.1;
+                    if has_collapsed {
+                        self.announce(&"  The collapse does not pass, so this step's load is stopped");
+                        self.report.lock().collapses.add(format_args!("{name} {passed}"));
+                    }
                     self.report.lock().periods.push(figures);
                     self.count(period.tallies.clone());
                     periods.push(period);
-                    are_done
+                    Verdict { are_done, has_collapsed }
                 };
                 let ended = std::mem::take(&mut *self.ended_merges.lock());
-                if self.meeting.share((own, ended, is_done.load(Relaxed)), combine).await? && passed >= count {
+                let verdict = self.meeting.share((own, ended, is_done.load(Relaxed)), combine).await?;
+                if verdict.has_collapsed {
+                    running.stop();
+                }
+                if verdict.are_done && passed >= count {
                     break;
                 }
             }
@@ -152,16 +172,14 @@ impl Host {
         usize::from(cell >= self.layout.core) + usize::from(self.layout.dark_cells().contains(&cell))
     }
 
-    /// What each group's cells here have used beyond `used`, which it brings up to date.
-    fn processor_seconds_since(&self, used: &mut HashMap<u16, Duration>) -> [f64; 3] {
-        let mut seconds = [0.0; 3];
-        for cell in self.own_cells() {
-            let now = self.cells.cluster.processor_time(self.cells.name(cell)).unwrap_or_default();
-            // A restart begins the count anew.
-            let before = used.insert(cell, now).filter(|before| *before <= now).unwrap_or_default();
-            seconds[self.group_of(cell)] += (now - before).as_secs_f64();
-        }
-        seconds
+    /// This host's part of the period that has just ended.
+    async fn end_period(&self, seconds: f64, running: &Running, meter: &mut Meter) -> Result<Period> {
+        let mut own = Period { seconds, tallies: running.take(|cell| self.group_of(cell)), ..Period::default() };
+        let (mut usage, processor_seconds) = self.read_usage(meter).await?;
+        processor_seconds.into_iter().for_each(|(cell, used)| own.processor_seconds[self.group_of(cell)] += used);
+        usage.latencies = own.tallies[0].latencies();
+        own.hosts.insert(format!("{} ({})", self.layout.host(), self.layout.place + 1), usage);
+        Ok(own)
     }
 
     fn count(&self, tallies: impl IntoIterator<Item = Tally>) {

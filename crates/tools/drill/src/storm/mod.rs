@@ -13,6 +13,8 @@ mod part;
 mod report;
 mod shelves;
 mod stock;
+mod time_table;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -39,6 +41,7 @@ pub use self::options::Options;
 use self::options::Step;
 use self::part::Part;
 pub use self::report::Report;
+use self::time_table::Finishes;
 use crate::cells::Cells;
 use crate::held;
 use crate::mix::{REGION_CELLS, SHELF_KEYS, Tag};
@@ -89,7 +92,7 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
         return stopped.map_or(Ok(None), Err);
     }
     let report = host.report.into_inner();
-    let failures = [&report.wrong_answers, &report.forbidden_refusals, &report.broken_loads];
+    let failures = [&report.wrong_answers, &report.forbidden_refusals, &report.broken_loads, &report.collapses];
     let passed = stopped.is_none() && failures.iter().all(|findings| findings.count == 0);
     Ok(Some(Report { passed, stopped: stopped.map(|failure| format!("{failure:#}")), ..report }))
 }
@@ -214,6 +217,7 @@ impl Host {
             self.announce(&format_args!("Storing the keys: {}%", turn * 100 / FILL_TURNS));
             shelves::write(&self.cells, self.layout.place as u16, shelves).await?;
         }
+        self.report_finishes("storing the keys", start).await?;
         self.settle().await?;
         self.note(format!("the keys were stored in {:.0?}", start.elapsed()));
         Ok(fs::write(mark, "")?)
@@ -251,7 +255,7 @@ impl Host {
     /// Reads every key that the mix has written at every replica.
     async fn check_keys(&self) -> Result<()> {
         self.announce(&"Checking every changed key at every replica");
-        let (mut copies, mut wrong) = (0, Findings::default());
+        let (mut copies, mut wrong, start) = (0, Findings::default(), Instant::now());
         for part in &self.parts {
             let checked = part.checker.check_everything(part.checker.patience).await?;
             let (dark, held_keys) = (part.dark_cells(&self.layout), part.held_keys(&self.layout));
@@ -259,7 +263,14 @@ impl Host {
             wrong.absorb(checked.wrong);
             wrong.absorb(held::check_at_fields(&self.cells, dark, held_keys).await?);
         }
+        self.report_finishes("checking the keys", start).await?;
         self.report_checks(copies, 0, wrong).await
+    }
+
+    /// Waits until every host has ended the step that began at `start`, and reports when they did.
+    async fn report_finishes(&self, name: &str, start: Instant) -> Result<()> {
+        let own = (self.layout.host().to_owned(), start.elapsed().as_secs_f64());
+        self.meeting.share(own, |all| self.report.lock().finishes.push(Finishes::of(name, &all))).await
     }
 
     async fn audit(&self) -> Result<()> {

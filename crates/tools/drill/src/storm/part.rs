@@ -192,6 +192,7 @@ impl Merged {
             kind: format!("{:?} over {:?}", homecoming.backlog, homecoming.link).to_lowercase(),
             seconds: time.map(|time| time.as_secs_f64()),
             floor_seconds: floor.sent_bytes.max(floor.received_bytes) as f64 / cap,
+            sending_seconds: carried.sent_bytes.max(carried.received_bytes) as f64 / cap,
             floor_bytes: floor.sent_bytes + floor.received_bytes,
             link_bytes: carried.sent_bytes + carried.received_bytes,
         })
