@@ -53,6 +53,12 @@ impl Frame {
         Self { span, base, upto, swept: false, keys: Vec::new(), removals: Removals::default() }
     }
 
+    /// Its header alone, with no keys or removals. It must not be merged so.
+    #[must_use]
+    pub fn bare(&self) -> Self {
+        Self { swept: self.swept, ..Self::rise(self.span.clone(), self.base.clone(), self.upto.clone()) }
+    }
+
     /// Whether a receiver with this knowledge may hold a removed version that the frame cannot name.
     pub fn must_scan(&self, known: &Vector) -> bool {
         self.swept && !self.removals.forgotten.is_empty() && !self.base.covers(&known.meet(&self.upto))

@@ -11,7 +11,7 @@ use cellmesh_replica::{Lsn, Source};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
-use crate::send::{Passing, Respite};
+use crate::send::{Crowds, Passing, Respite};
 use crate::{Background, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
@@ -34,31 +34,10 @@ pub struct Budget {
     live_sources: Mutex<Vec<Source>>,
     /// Until when the cell counts as merging one.
     merges_backlog_until: Mutex<Duration>,
-    fan_out: Mutex<FanOut>,
+    crowds: Mutex<Crowds>,
     /// The repairs that the driver has yet to hear of, and the number of all.
     repairs: Mutex<Vec<Repair>>,
     repair_count: AtomicUsize,
-}
-
-/// The weight of the windows that a home has lately closed for field cells.
-#[derive(Default)]
-pub(crate) struct FanOut {
-    per_second: f64,
-    noted_at: Duration,
-}
-
-impl FanOut {
-    /// About how long a window counts.
-    const MEMORY: Duration = Duration::from_secs(5);
-
-    pub fn note(&mut self, weight: usize, now: Duration) {
-        self.per_second = self.per_second(now) + weight as f64 / Self::MEMORY.as_secs_f64();
-        self.noted_at = self.noted_at.max(now);
-    }
-
-    pub fn per_second(&self, now: Duration) -> f64 {
-        self.per_second * (-now.saturating_sub(self.noted_at).div_duration_f64(Self::MEMORY)).exp()
-    }
 }
 
 /// Writers outrun a link to another home.
@@ -91,7 +70,7 @@ impl Budget {
             lagging_halves: AtomicUsize::new(0),
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
-            fan_out: Mutex::default(),
+            crowds: Mutex::default(),
             repairs: Mutex::default(),
             repair_count: AtomicUsize::new(0),
         })
@@ -191,8 +170,8 @@ impl Share {
         self.budget.respite.lock()
     }
 
-    pub fn fan_out(&self) -> MutexGuard<'_, FanOut> {
-        self.budget.fan_out.lock()
+    pub fn crowds(&self) -> MutexGuard<'_, Crowds> {
+        self.budget.crowds.lock()
     }
 
     pub fn set_lagging(&mut self, is_lagging: bool) {

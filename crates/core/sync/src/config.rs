@@ -23,9 +23,8 @@ pub struct Config {
     // needs them all; `between` turns it on from a core cell to a field cell. See journal/token-receipts.md.
     /// Whether this link leads from a core cell to a field cell, which may be spared receipts.
     pub is_to_holder: bool,
-    /// While the windows that a home sends to all its field cells weigh more than this in a second, the heavy ones stay
-    /// open for twice as long.
-    pub fan_out_bytes_per_second: usize,
+    /// When such links share a window.
+    pub sharing: Sharing,
     /// Whether the peer is a field cell, which may be stolen.
     pub is_from_field: bool,
     /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
@@ -90,7 +89,7 @@ impl Default for Config {
             pace: Pace::CORE,
             shares_line: false,
             is_to_holder: false,
-            fan_out_bytes_per_second: 12 << 20,
+            sharing: Sharing { links_min: 4, window_bytes_min: 64 << 10, repeated_share_max: 0.125 },
             is_in_core: false,
             is_from_field: false,
             keeps_transactions_whole: false,
@@ -164,6 +163,18 @@ impl Config {
     }
 }
 
+/// When a home makes one window for many field cells. That takes more bytes than a link's own, which builds on its stream
+/// and leaves out what came from the peer.
+#[derive(Clone, Copy, Debug)]
+pub struct Sharing {
+    /// How many links must follow the same span.
+    pub links_min: usize,
+    /// The least that a window's records must weigh.
+    pub window_bytes_min: usize,
+    /// A link makes its own if its peer has more than this share of that weight.
+    pub repeated_share_max: f64,
+}
+
 /// The time between windows. An item that changes many times in a window is sent once.
 ///
 /// A write after a quiet spell leaves at once.
@@ -235,6 +246,11 @@ impl Pace {
         let least = self.least.saturating_sub(least_gap / 2);
         let [steady, most] = [self.steady, self.most].map(|time| time.saturating_sub(steady_gap / 2));
         Self { least, steady, most, ..self }
+    }
+
+    /// The time between the windows that links share.
+    pub(crate) fn tick(&self, is_behind: bool) -> Duration {
+        if is_behind { self.with_backlog } else { self.sustained }
     }
 
     /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.

@@ -30,7 +30,7 @@ mod wire;
 
 pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
-pub use config::{Config, Pace};
+pub use config::{Config, Pace, Sharing};
 pub use estimate::backlog_bytes;
 pub use flow::Flow;
 pub use link::{Half, LinkSync, Path, Step, SyncLane, Urgency, source_of};

@@ -16,7 +16,7 @@ use crate::receipts::{self, Page, ReceiptSender, Refill};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::{Priorities, without};
-use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
+use crate::wire::{self, Batch, Delivery, Malformed, Message, ToReceiver, ToSender, span_set};
 use crate::{Budget, Config, Error, Pace, Status};
 
 /// One of a link's two ordered, reliable streams.
@@ -336,6 +336,14 @@ impl LinkSync {
                 return Ok(Half::Receive);
             }
             Message::Batch(delivery) => {
+                self.count_packed(delivery.memory_bytes())?;
+                receive::Event::Batch(delivery)
+            }
+            Message::BatchWithListings(..) if self.config.is_from_field => {
+                return Err(Malformed("only a core cell shares windows").into());
+            }
+            Message::BatchWithListings(batch, listings) => {
+                let delivery = Delivery { piece: None, batch: Batch { listings, ..batch } };
                 self.count_packed(delivery.memory_bytes())?;
                 receive::Event::Batch(delivery)
             }

@@ -23,6 +23,8 @@ pub struct Status {
 pub struct Counters {
     /// Frames sent from history.
     pub tail_frames_sent: u64,
+    /// Those of them that were packed once for many links.
+    pub shared_frames_sent: u64,
     /// Frames sent from snapshots.
     pub chunks_sent: u64,
     /// Frames that the peer rejected.

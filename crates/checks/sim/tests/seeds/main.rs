@@ -20,7 +20,7 @@ const TIMINGS: u64 = 16;
 const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 17] = [
+const PROBES: [&str; 18] = [
     "a piece is filled",
     "fill: a giver loses its task",
     "fill: receipts come ahead of rows",
@@ -38,6 +38,7 @@ const PROBES: [&str; 17] = [
     "sync: a chunk is compared",
     "mesh: took a new actor after a drop",
     "mesh: a mark showed an old disk",
+    "sync: a link took a shared window",
 ];
 
 #[test]

@@ -1,14 +1,16 @@
 //! Turns frames into batches on the wire, and decides when and how large.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Frame, Knowledge, Span, Vector};
+use cellmesh_crdt::{Frame, Knowledge, Span, Vector, overlap};
 use cellmesh_replica::{Replica, Voucher};
 
 use super::Compared;
+use super::crowd::SharedBatch;
 use super::level::{Level, Means};
 use crate::far_end::{Flight, SentFrame};
-use crate::wire::{Effort, Packer, Parcel, Piece};
+use crate::wire::{Effort, Listing, Packer, Parcel, Piece};
 use crate::{Config, Path, weight};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
@@ -25,6 +27,8 @@ const STARVED_STRETCH: f64 = 4.0;
 /// The frames of the next batch.
 #[derive(Default)]
 pub(super) struct Load {
+    /// These go ahead of the link's own frames. Their bare frames are among the parcels once [`Self::finish`] has run.
+    shared: Vec<Arc<SharedBatch>>,
     parcels: Vec<Parcel>,
     sent: Vec<SentFrame>,
     weight: usize,
@@ -42,7 +46,25 @@ impl Load {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.parcels.is_empty() && self.piece.is_none()
+        self.parcels.is_empty() && self.piece.is_none() && self.shared.is_empty()
+    }
+
+    /// Whether it has room for the batch, which must not pass a frame over the same place.
+    pub fn takes_shared(&self, batch: &SharedBatch, weight_max: usize) -> bool {
+        self.shared_weight() < weight_max && self.frames().all(|frame| overlap(&frame.span, &batch.span).is_none())
+    }
+
+    pub fn add_shared(&mut self, batch: Arc<SharedBatch>) {
+        self.shared.push(batch);
+    }
+
+    /// A load with just its shared batches.
+    pub fn take_shared(&mut self) -> Self {
+        Self { shared: std::mem::take(&mut self.shared), ..Self::default() }
+    }
+
+    fn shared_weight(&self) -> usize {
+        self.shared.iter().map(|batch| batch.weight).sum()
     }
 
     pub fn frames(&self) -> impl Iterator<Item = &Frame> {
@@ -59,6 +81,7 @@ impl Load {
         self.push(parcel, sent.compared);
     }
 
+    /// That of the link's own frames.
     pub fn weight(&self) -> usize {
         self.weight
     }
@@ -92,8 +115,11 @@ impl Load {
         self.parcels.push(parcel);
     }
 
-    /// Gives each frame the closings that go with its knowledge.
-    pub fn add_closings(&mut self, replica: &Replica) {
+    /// Takes no more frames, and gives each the closings that go with its knowledge.
+    pub fn finish(&mut self, replica: &Replica) {
+        let shared = || self.shared.iter().flat_map(|batch| &batch.frames);
+        self.parcels.splice(..0, shared().map(|frame| frame.bare().into()));
+        self.sent.splice(..0, shared().map(SentFrame::of));
         for Parcel { frame, closings, .. } in &mut self.parcels {
             *closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
         }
@@ -108,9 +134,11 @@ impl Load {
 
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
     pub fn seal(self, number: u64, told: &mut Knowledge) -> (Sealed, Flight) {
-        let Self { parcels, sent, weight, piece, is_sweep, .. } = self;
+        let weight = self.weight + self.shared_weight();
+        let Self { shared, parcels, sent, piece, is_sweep, .. } = self;
+        let listings = shared.iter().map(|batch| batch.listing.clone()).collect();
         sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
-        (Sealed { number, parcels, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
+        (Sealed { number, parcels, listings, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
     }
 }
 
@@ -118,6 +146,7 @@ impl Load {
 pub(super) struct Sealed {
     pub number: u64,
     pub parcels: Vec<Parcel>,
+    pub listings: Vec<Listing>,
     pub piece: Option<(Piece, Vec<u8>)>,
     pub weight: usize,
     pub is_sweep: bool,

@@ -3,19 +3,23 @@
 //! Records are taken when the window closes, or once they grow old, whatever the link can carry. History is shared, and a busy
 //! cell turns it over in a moment.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, RING, Span, probe};
+use cellmesh_crdt::protocol::V8;
+use cellmesh_crdt::{Border, KeyDelta, RING, Span, Vector, overlap, probe};
 use cellmesh_replica::{Feed, Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
+use super::crowd::SharedWindow;
+use super::deferred::{Deferrals, Deferred, Kind, Waiting};
 use super::queue::{Cutting, Queue};
 use super::swept::{Bulk, Forgotten};
 use super::traffic::Taken;
 use super::window::Window;
 use crate::far_end::FarEnd;
-use crate::spans::{Priorities, entries_within};
+use crate::spans::{Priorities, entries_within, is_inside_key};
 use crate::{Config, weight};
 
 pub(super) struct Tail {
@@ -24,7 +28,12 @@ pub(super) struct Tail {
     pub feed: Feed,
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
-    pub window: Window,
+    /// Whether the last reading ended for want of room.
+    pub has_stopped_short: bool,
+    pub deferred: Deferrals,
+    window: Window,
+    /// What its runs may keep, and what may be deferred without a crowd.
+    run_weight_max: usize,
     forgotten: Forgotten,
     bulk: Bulk,
     /// That of the open window's frames.
@@ -47,7 +56,10 @@ impl Tail {
             peer,
             feed,
             cursors,
+            has_stopped_short: false,
+            deferred: Deferrals::default(),
             window,
+            run_weight_max: 0,
             forgotten: Forgotten::default(),
             bulk: Bulk::default(),
             cutting,
@@ -61,7 +73,15 @@ impl Tail {
     }
 
     pub fn weight(&self) -> usize {
-        self.window.weight() + self.queue.weight()
+        self.window_weight() + self.queue.weight()
+    }
+
+    pub fn window_weight(&self) -> usize {
+        self.window.weight() + self.deferred.weight()
+    }
+
+    pub fn has_open_window(&self) -> bool {
+        !self.window.is_empty() || self.deferred.weight() > 0
     }
 
     /// The position of the next record that any span needs.
@@ -71,11 +91,13 @@ impl Tail {
 
     /// Follows a span from this position on. The peer must cover the state just before it.
     pub fn follow(&mut self, span: Span, position: u64) {
+        self.stop_deferring(&span);
         self.cursors.insert(span, position);
     }
 
     /// Stops following a span, and forgets what was not yet sent of it.
     pub fn abandon(&mut self, span: &Span) {
+        self.stop_deferring(span);
         self.cursors.remove(span.clone());
         self.window.take(span);
         self.forgotten.mark(span, Vec::new());
@@ -116,6 +138,8 @@ impl Tail {
     /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
     pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize) -> Vec<Span> {
         self.feed.arm();
+        (self.has_stopped_short, self.run_weight_max) = (false, weight_max / 4);
+        let may_defer = config.is_to_holder && !config.keeps_transactions_whole && replica.allows(V8);
         let (mut lost, head) = (Vec::new(), replica.published().history.end);
         while let Some(from) = self.cursor().filter(|from| *from < head) {
             let Some((records, mut reached)) = replica.read_feed(&self.feed, from, config.records_per_read) else {
@@ -127,7 +151,7 @@ impl Tail {
             };
             for &(position, ref record) in &records {
                 if self.weight() >= weight_max && !self.is_in_transaction {
-                    reached = position;
+                    (reached, self.has_stopped_short) = (position, true);
                     break;
                 }
                 let is_bulk = self.bulk.takes(record, config.batch_bytes_min);
@@ -137,7 +161,8 @@ impl Tail {
                         self.is_in_transaction = record.has_transaction;
                     }
                     let weight_before = self.weight();
-                    let is_followed = cursor > position || self.take(record, &span, is_bulk, weight_max);
+                    let is_followed =
+                        cursor > position || self.take((position, record), &span, is_bulk, may_defer, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -161,41 +186,157 @@ impl Tail {
     }
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
-    fn take(&mut self, record: &Arc<Record>, span: &Span, is_bulk: bool, weight_max: usize) -> bool {
-        let their_upto = match &record.origin {
-            Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
-            _ => None,
-        };
+    fn take(
+        &mut self,
+        (position, record): (u64, &Arc<Record>),
+        span: &Span,
+        is_bulk: bool,
+        may_defer: bool,
+        weight_max: usize,
+    ) -> bool {
+        let their_upto = self.their_upto(record);
         // A peer that was restored, or has dropped the span, has forgotten its own frames and needs them back.
         let echo = their_upto.filter(|upto| self.peer.lock().confirmed.covers(span, upto));
         if their_upto != echo {
             probe!("sync: the peer forgot its own frame");
         }
-        match &record.origin {
+        let kind = match &record.origin {
             Origin::Drop | Origin::Retraction | Origin::Ingested => return false,
-            Origin::Local => self.window.add(record, span, None, weight_max / 4),
-            Origin::Frame { .. } if !is_bulk => {
-                match echo {
-                    // An echo raises the base, and the peer looks for unnamed removals only above that.
-                    Some(_) => self.forgotten.within(span).iter().for_each(|span| self.close_window_over(span)),
-                    None => self.forgotten.add(record, span),
-                }
-                self.window.add(record, span, echo, weight_max / 4);
-            }
             // A backlog's chunk is a window by itself, and the peer's own is an empty one.
-            Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
-            Origin::Frame { .. } if self.weight() >= weight_max / 8 * if self.takes_lots { 7 } else { 4 } => {
+            _ if is_bulk && echo.is_some() => {
+                self.stop_deferring(span);
+                self.close_window_over(span);
+                return true;
+            }
+            _ if is_bulk && self.weight() >= weight_max / 8 * if self.takes_lots { 7 } else { 4 } => {
                 // Chunks come faster than this link carries them. Sweeping them later spares the other spans.
                 probe!("sync: a chunk was left for a later sweep");
                 return false;
             }
-            Origin::Frame { .. } => {
+            _ if is_bulk => Kind::Bulk,
+            _ if echo.is_some() => Kind::Echo,
+            _ => Kind::News,
+        };
+        if !may_defer || !self.defer((position, record), span, kind) {
+            self.stop_deferring(span);
+            self.add(record, span, kind);
+        }
+        true
+    }
+
+    /// What the record's frame reached, if that came from the peer.
+    fn their_upto<'a>(&self, record: &'a Record) -> Option<&'a Vector> {
+        match &record.origin {
+            Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
+            _ => None,
+        }
+    }
+
+    /// Adds the part of a record that lies in the span to the link's own window.
+    fn add(&mut self, record: &Arc<Record>, span: &Span, kind: Kind) {
+        match kind {
+            Kind::News => {
+                self.forgotten.add(record, span);
+                self.window.add(record, span, None, self.run_weight_max);
+            }
+            Kind::Echo => {
+                // An echo raises the base, and the peer looks for unnamed removals only above that.
+                self.forgotten.within(span).iter().for_each(|span| self.close_window_over(span));
+                self.window.add(record, span, self.their_upto(record), self.run_weight_max);
+            }
+            Kind::Bulk => {
                 probe!("sync: a chunk was passed on");
                 self.has_new_chunks = true;
                 self.close_window_over(span);
                 self.queue.push(record.frame(span.clone()), Cutting::Allowed, &self.priorities);
             }
+            Kind::Sent => {}
         }
-        true
+    }
+
+    /// Keeps the record with the others of all that is followed around the piece, if a shared window may come of them.
+    fn defer(&mut self, (position, record): (u64, &Arc<Record>), piece: &Span, kind: Kind) -> bool {
+        let span = self.cursors.get_key_value(&piece.start).expect("the piece is followed").0.clone();
+        let is_in_crowd = self.deferred.of(&span).map(|deferred| deferred.is_in_crowd);
+        let has_room = self.deferred.weight() <= self.run_weight_max;
+        let is_deferred = match (kind, is_in_crowd) {
+            (Kind::Bulk, Some(true)) => !is_inside_key(&record.span.start) && !is_inside_key(&record.span.end),
+            (_, Some(true)) => true,
+            (Kind::News, _) | (Kind::Echo, Some(false)) => has_room,
+            _ => false,
+        };
+        if is_deferred {
+            is_in_crowd.is_none().then(|| self.stop_deferring(&span));
+            let weight = KeyDelta::reaching(&record.keys, piece).map(weight::of_key).sum::<usize>()
+                + if record.span == *piece { record.removals.memory_bytes() } else { 0 };
+            self.deferred.push(&span, Waiting { position, record: record.clone(), weight: weight.max(1), kind });
+        }
+        is_deferred
+    }
+
+    /// Adds all that is deferred of the span, and with it, to the link's own window.
+    fn stop_deferring(&mut self, span: &Span) {
+        self.deferred.take(span).iter().for_each(|deferred| self.add_all(&deferred.records, &deferred.span));
+    }
+
+    fn add_all<'a>(&mut self, records: impl IntoIterator<Item = &'a Waiting>, span: &Span) {
+        for Waiting { record, kind, .. } in records {
+            self.add(record, &overlap(span, &record.span).expect("it was deferred for touching the span"), *kind);
+        }
+    }
+
+    /// Queues the windows of each span's crowd, and adds what they do not serve to the link's own. Unless it is urgent,
+    /// what came after the last of them waits for the next.
+    pub fn close_deferred(
+        &mut self,
+        crowds: &BTreeMap<(Border, Border), Vec<Arc<SharedWindow>>>,
+        is_urgent: bool,
+        wire_bytes_max: usize,
+        config: &Config,
+    ) {
+        for mut deferred in self.deferred.take(&RING) {
+            let (span, end) = (deferred.span.clone(), deferred.positions().end);
+            let windows = crowds.get(&(span.start.clone(), span.end.clone()));
+            let windows = windows.filter(|windows| windows.iter().all(|window| window.positions.end <= end));
+            windows
+                .into_iter()
+                .flatten()
+                .for_each(|window| self.take_part(&mut deferred, window, wire_bytes_max, config));
+            if is_urgent || windows.is_none() {
+                self.add_all(&deferred.records, &span);
+                deferred.records.iter_mut().for_each(|waiting| waiting.kind = Kind::Sent);
+            }
+            deferred.is_in_crowd |= windows.is_some();
+            let stays = match is_urgent {
+                true => deferred.is_in_crowd && deferred.weight() < config.sharing.window_bytes_min,
+                false => windows.is_some(),
+            };
+            stays.then(|| self.deferred.put_back(deferred));
+        }
+    }
+
+    /// Sends the records up to the end of a shared window, in that window if it suits the link.
+    fn take_part(&mut self, deferred: &mut Deferred, window: &SharedWindow, wire_bytes_max: usize, config: &Config) {
+        let (span, is_whole) = (deferred.span.clone(), deferred.from <= window.positions.start);
+        self.add_all(&deferred.take_before(window.positions.start), &span);
+        let records = deferred.take_before(window.positions.end);
+        let weight_of = |kinds: [Kind; 2]| -> usize {
+            records.iter().filter(|waiting| kinds.contains(&waiting.kind)).map(|waiting| waiting.weight).sum()
+        };
+        let (new, repeated) = (weight_of([Kind::News, Kind::Bulk]), weight_of([Kind::Echo, Kind::Sent]));
+        let suits =
+            is_whole && new > 0 && repeated as f64 <= (new + repeated) as f64 * config.sharing.repeated_share_max;
+        let batches = suits.then(|| window.batches(&span, records.iter().map(|waiting| &waiting.record), config));
+        match batches
+            .flatten()
+            .filter(|all| all.iter().map(|it| it.listing.bytes.len()).sum::<usize>() <= wire_bytes_max)
+        {
+            Some(batches) => {
+                probe!("sync: a link took a shared window");
+                self.close_window_over(&span);
+                batches.iter().for_each(|batch| self.queue.push_shared(batch.clone(), &self.priorities));
+            }
+            None => self.add_all(&records, &span),
+        }
     }
 }

@@ -19,6 +19,13 @@ pub(super) struct WindowTimer {
     sent_bytes: usize,
     /// Somebody waits for the log up to here, so no window stays open until that has gone.
     hurried_to: Option<Lsn>,
+    /// Whether the last window was one of a [crowd](super::crowd), whose ticks the link then keeps.
+    pub is_in_crowd: bool,
+}
+
+/// The first multiple of the gap after this time.
+pub(super) fn next_tick(time: Duration, gap: Duration) -> Duration {
+    time + gap - Duration::from_nanos((time.as_nanos() % gap.as_nanos().max(1)) as u64)
 }
 
 impl WindowTimer {
@@ -38,15 +45,15 @@ impl WindowTimer {
         self.sent_bytes += wire_bytes;
     }
 
-    fn due(&self, tail: &Tail, long_gap: Option<Duration>, config: &Config, path: Path) -> Duration {
+    fn due(&self, is_behind: bool, config: &Config, path: Path) -> Duration {
         let Some(closed_at) = self.closed_at.filter(|_| self.hurried_to.is_none()) else { return Duration::ZERO };
         let (pace, unbroken) = (&config.pace, closed_at - self.unbroken_since);
-        if tail.queue.weight() > 0 {
+        if self.is_in_crowd {
+            next_tick(closed_at, pace.tick(is_behind))
+        } else if is_behind {
             closed_at + pace.with_backlog
-        } else if let Some(gap) = long_gap {
-            closed_at + gap
         } else if unbroken >= Pace::SUSTAINED_AFTER {
-            pace.sustained.mul_f64(closed_at.div_duration_f64(pace.sustained).floor() + 1.0)
+            next_tick(closed_at, pace.sustained)
         } else {
             closed_at
                 + pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip, unbroken >= Pace::STEADY_AFTER)
@@ -55,21 +62,20 @@ impl WindowTimer {
 
     /// Whether windows have followed each other for so long that another is likely.
     pub fn is_steady(&self) -> bool {
-        self.closed_at.is_some_and(|at| at >= self.unbroken_since + Pace::STEADY_AFTER)
+        self.is_in_crowd || self.closed_at.is_some_and(|at| at >= self.unbroken_since + Pace::STEADY_AFTER)
     }
 
     /// Whether the window closes now. One that fills its part of the share does not wait.
     pub fn closes(
         &mut self,
         tail: &Tail,
-        long_gap: Option<Duration>,
-        share_bytes: usize,
+        is_behind: bool,
+        is_full: bool,
         config: &Config,
         path: Path,
         now: Duration,
     ) -> bool {
-        let full = tail.window.weight() >= share_bytes / 2;
-        let closes = !tail.window.is_empty() && (full || now >= self.due(tail, long_gap, config, path));
+        let closes = tail.has_open_window() && (is_full || now >= self.due(is_behind, config, path));
         if closes {
             if self.closed_at.is_none_or(|closed_at| now > closed_at + 3 * config.pace.most) {
                 self.unbroken_since = now;
@@ -80,9 +86,9 @@ impl WindowTimer {
     }
 
     /// Says what to wait for.
-    pub fn wait(&self, tail: &Tail, long_gap: Option<Duration>, config: &Config, path: Path, step: &mut Step) {
-        let due = self.due(tail, long_gap, config, path);
-        if !tail.window.is_empty() {
+    pub fn wait(&self, tail: &Tail, is_behind: bool, config: &Config, path: Path, step: &mut Step) {
+        let due = self.due(is_behind, config, path);
+        if tail.has_open_window() {
             step.again_at(due);
         }
         (step.on_history, step.history_from) = (true, due);

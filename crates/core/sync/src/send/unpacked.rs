@@ -152,10 +152,10 @@ impl Unpacked {
 }
 
 /// Whether differences could save enough to hold up a link that keeps up. While a batch waits, both ends count it as a backlog.
-pub(super) fn is_rich_in_values(batch: &Sealed, config: &Config) -> bool {
-    let bytes = || values(&batch.parcels, config.patched_bytes_min).iter().map(|it| it.version.full_bytes()).sum();
-    let bytes_min = config.batch_bytes_min.max(batch.weight / WEIGHT_PER_VALUE_BYTE_MAX);
-    bytes_min <= batch.weight && bytes_min <= bytes()
+pub(super) fn is_rich_in_values(parcels: &[Parcel], weight: usize, config: &Config) -> bool {
+    let bytes = || values(parcels, config.patched_bytes_min).iter().map(|it| it.version.full_bytes()).sum();
+    let bytes_min = config.batch_bytes_min.max(weight / WEIGHT_PER_VALUE_BYTE_MAX);
+    bytes_min <= weight && bytes_min <= bytes()
 }
 
 /// The values of at least this size, in the order of the batch.

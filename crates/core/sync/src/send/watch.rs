@@ -53,7 +53,7 @@ impl Sender {
             let has_read_all = self.tail.cursor().is_some_and(|cursor| cursor >= published.history.end);
             if let Some(goal) = &mut self.watch.goal {
                 goal.due_at = due_at;
-            } else if has_read_all && self.tail.window.is_empty() && !self.has_backlog() {
+            } else if has_read_all && !self.tail.has_open_window() && !self.has_backlog() {
                 let (spans, batches) = (self.running.clone(), peer.batches_sent());
                 self.watch.goal = Some(Goal { knowledge: published.knowledge, spans, batches, due_at });
             }

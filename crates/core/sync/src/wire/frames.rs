@@ -92,7 +92,7 @@ impl Default for FrameCodec {
 impl FrameCodec {
     /// The columns of a batch. The first holds the others' lengths and the frames' headers.
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
-        let (mut headers, mut of_removals): (Column, [Column; removals::COLUMNS]) = Default::default();
+        let mut headers = Column::default();
         headers.count(parcels.len());
         for Parcel { frame, summary, closings, vouchers } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
@@ -105,9 +105,6 @@ impl FrameCodec {
                 + u8::from(!frame.removals.is_empty()) * HAS_REMOVALS
                 + u8::from(!vouchers.is_empty()) * HAS_VOUCHERS;
             headers.put(&(flags, summary, closings.len()));
-            if flags & HAS_REMOVALS != 0 {
-                removals::encode(frame, &mut of_removals);
-            }
             for (span, Closing { round, dot, known }) in closings {
                 headers.put(&(span, round, dot));
                 put_vector(known, &[&frame.upto], &mut self.actors, &mut headers);
@@ -117,15 +114,8 @@ impl FrameCodec {
         for Parcel { vouchers, .. } in parcels.iter().filter(|parcel| !parcel.vouchers.is_empty()) {
             self.vouchers.encode(vouchers, (parcels, &self.uptos), &mut self.actors, &mut headers);
         }
-        let keys = Vec::from_iter(parcels.iter().map(|parcel| &parcel.frame.keys[..]));
-        let columns = items::encode(&keys, self.squeezes, &mut self.actors, &mut self.items);
-        let mut head = Column::default();
-        columns.iter().for_each(|column| head.count(column.0.len()));
-        head.bytes(&headers.0);
-        if !of_removals[0].0.is_empty() {
-            of_removals.iter().for_each(|column| head.put(&&column.0[..]));
-        }
-        std::iter::once(head).chain(columns).collect()
+        let frames = parcels.iter().map(|parcel| &parcel.frame);
+        put_contents(&headers, frames, self.squeezes, &mut self.actors, &mut self.items)
     }
 
     /// Reads the columns of [`Self::encode`], laid end to end.
@@ -136,7 +126,7 @@ impl FrameCodec {
     /// Reads the columns of [`Self::encode`], of which the last may come apart. A known weight may be more than any batch has.
     pub fn decode_parts(&mut self, (bytes, last): (&[u8], &[u8]), weight: usize) -> Result<Vec<Parcel>, Malformed> {
         let (mut input, mut meter) = (Cursor(bytes), Meter::new(weight));
-        let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
+        let lengths = get_lengths(&mut input)?;
         let (mut parcels, mut have_removals, mut with_vouchers) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..input.count()? {
             meter.charge(size_of::<Parcel>())?;
@@ -161,23 +151,8 @@ impl FrameCodec {
             parcels[index].vouchers =
                 self.vouchers.decode((&parcels, &self.uptos), &mut self.actors, &mut input, &mut meter)?;
         }
-        let mut of_removals = [Cursor::default(); removals::COLUMNS];
-        for column in of_removals.iter_mut().filter(|_| have_removals.contains(&true)) {
-            *column = Cursor(input.get()?);
-        }
-        let (mut columns, mut last) = ([Cursor::default(); COLUMNS], Cursor(last));
-        for (column, length) in columns.iter_mut().zip(lengths) {
-            let is_apart = input.0.is_empty();
-            *column = Cursor(if is_apart { &mut last } else { &mut input }.bytes(length)?);
-        }
-        let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items, &mut meter)?;
-        for ((Parcel { frame, closings, .. }, keys), has_removals) in parcels.iter_mut().zip(keys).zip(have_removals) {
-            frame.keys = keys;
-            if has_removals {
-                frame.removals = removals::decode(frame, &mut of_removals, &mut meter)?;
-            }
-            check(frame, closings)?;
-        }
+        let state = (&mut self.actors, &mut self.items);
+        get_contents((input, last), lengths, &mut parcels, have_removals, state, &mut meter)?;
         Ok(parcels)
     }
 
@@ -185,6 +160,61 @@ impl FrameCodec {
         self.uptos.set(frame.span.clone(), frame.upto.clone());
         (self.span, self.base, self.upto) = (frame.span.clone(), frame.base.clone(), frame.upto.clone());
     }
+}
+
+/// The columns of the frames' keys. Ahead of them goes one with their lengths, the headers and the removals.
+pub(super) fn put_contents<'a>(
+    headers: &Column,
+    frames: impl Iterator<Item = &'a Frame> + Clone,
+    squeezes: bool,
+    actors: &mut Actors,
+    memory: &mut Memory,
+) -> Vec<Column> {
+    let mut of_removals: [Column; removals::COLUMNS] = Default::default();
+    let with_removals = frames.clone().filter(|frame| !frame.removals.is_empty());
+    with_removals.for_each(|frame| removals::encode(frame, &mut of_removals));
+    let columns = items::encode(&Vec::from_iter(frames.map(|frame| &frame.keys[..])), squeezes, actors, memory);
+    let mut head = Column::default();
+    columns.iter().for_each(|column| head.count(column.0.len()));
+    head.bytes(&headers.0);
+    if !of_removals[0].0.is_empty() {
+        of_removals.iter().for_each(|column| head.put(&&column.0[..]));
+    }
+    std::iter::once(head).chain(columns).collect()
+}
+
+/// Reads what [`put_contents`] wrote before the headers.
+pub(super) fn get_lengths(input: &mut Cursor) -> Result<Vec<usize>, Malformed> {
+    (0..COLUMNS).map(|_| input.count()).collect()
+}
+
+/// Reads what it wrote after them, of which the last column may come apart.
+pub(super) fn get_contents<'a>(
+    (mut input, last): (Cursor<'a>, &'a [u8]),
+    lengths: Vec<usize>,
+    parcels: &mut [Parcel],
+    have_removals: Vec<bool>,
+    (actors, memory): (&mut Actors, &mut Memory),
+    meter: &mut Meter,
+) -> Result<(), Malformed> {
+    let mut of_removals = [Cursor::default(); removals::COLUMNS];
+    for column in of_removals.iter_mut().filter(|_| have_removals.contains(&true)) {
+        *column = Cursor(input.get()?);
+    }
+    let (mut columns, mut last) = ([Cursor::default(); COLUMNS], Cursor(last));
+    for (column, length) in columns.iter_mut().zip(lengths) {
+        let is_apart = input.0.is_empty();
+        *column = Cursor(if is_apart { &mut last } else { &mut input }.bytes(length)?);
+    }
+    let keys = items::decode(columns, parcels.len(), actors, memory, meter)?;
+    for ((Parcel { frame, closings, .. }, keys), has_removals) in parcels.iter_mut().zip(keys).zip(have_removals) {
+        frame.keys = keys;
+        if has_removals {
+            frame.removals = removals::decode(frame, &mut of_removals, meter)?;
+        }
+        check(frame, closings)?;
+    }
+    Ok(())
 }
 
 /// Refuses a frame that would leave the replica with data that its knowledge does not account for.

@@ -8,6 +8,7 @@ mod compress;
 mod effort;
 mod frames;
 mod items;
+mod listing;
 mod meter;
 mod model;
 mod oversize;
@@ -30,6 +31,7 @@ use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
+pub(crate) use listing::Listing;
 use model::{Modelled, Modeller, Unmodeller};
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 pub(crate) use patches::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Patches, Question, diff};
@@ -70,6 +72,8 @@ pub(crate) enum Message {
     ShipAnew,
     /// From a cell of 0.6: my last batch has writes that no other cell has. This release keeps no batch long anyway.
     SoleCopy,
+    /// A batch whose first frames are bare, and have their keys and removals in these. Only a core cell sends it.
+    BatchWithListings(Batch, #[serde(deserialize_with = "short_list")] Vec<Listing>),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.
@@ -80,11 +84,18 @@ pub(crate) struct Batch {
     /// What follows them, and was not packed in that way: squeezed payloads, unless it is modelled.
     pub tail: Bytes,
     pub modelled: Option<Modelled>,
+    /// Those that came with it in [`Message::BatchWithListings`].
+    #[serde(skip)]
+    pub listings: Vec<Listing>,
 }
 
 impl Batch {
     pub fn wire_bytes(&self) -> usize {
-        self.bytes.len() + self.tail.len()
+        self.bytes.len() + self.tail.len() + self.listed_bytes()
+    }
+
+    pub fn listed_bytes(&self) -> usize {
+        self.listings.iter().map(|listing| listing.bytes.len()).sum()
     }
 
     fn ends_streams(&self) -> bool {
@@ -113,6 +124,8 @@ pub(crate) struct Packer {
     codec: FrameCodec,
     pub compressor: Compressor,
     modeller: Modeller,
+    /// Those of the next batch's first frames.
+    pub listings: Vec<Listing>,
 }
 
 impl Packer {
@@ -163,12 +176,16 @@ impl Packer {
             modelled
         });
         let (packing, bytes) = self.compressor.pack(&columns, effort);
-        let batch = Batch { packing, bytes: bytes.into(), tail: tail.into(), modelled };
+        let batch = Batch { packing, bytes: bytes.into(), tail: tail.into(), modelled, listings: Vec::new() };
         if batch.ends_streams() {
             self.modeller = Modeller::default();
         }
         let delivery = Delivery { piece, batch };
-        encode_in(Vec::with_capacity(delivery.memory_bytes()), &Message::Batch(delivery))
+        let buffer = Vec::with_capacity(delivery.memory_bytes());
+        match std::mem::take(&mut self.listings) {
+            listings if listings.is_empty() => encode_in(buffer, &Message::Batch(delivery)),
+            listings => encode_in(buffer, &Message::BatchWithListings(delivery.batch, listings)),
+        }
     }
 }
 
@@ -184,7 +201,8 @@ impl Unpacker {
     pub fn unpack(&mut self, batch: &Batch, first: &FirstKnown) -> Result<Vec<Parcel>, Malformed> {
         self.codec.first_known = first.clone();
         let (bytes, squeezed) = self.decompress(batch)?;
-        self.codec.decode_parts((&bytes, squeezed), 0)
+        let mut parcels = self.codec.decode_parts((&bytes, squeezed), 0)?;
+        Listing::fill(&batch.listings, &mut parcels).map(|()| parcels)
     }
 
     /// Reads what [`Packer::pack_patched`] made. A frame that came out wrong is none.
@@ -199,6 +217,7 @@ impl Unpacker {
         let mut input = Cursor(&bytes);
         let (patches, mut parcels) = (Patches::read(&mut input)?, self.codec.decode_parts((input.0, squeezed), 0)?);
         let wrong = patches.apply(&mut parcels, bases)?;
+        Listing::fill(&batch.listings, &mut parcels)?;
         Ok(parcels
             .into_iter()
             .enumerate()

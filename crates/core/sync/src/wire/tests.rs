@@ -229,12 +229,42 @@ fn the_lightest_effort_is_spared_while_it_saves_little() {
     assert_eq!(plain_among_32(&[0; 200_000], Effort::Lightest), 0);
 }
 
+/// The first frames go in listings of so many each.
+fn pack_with_listings(mut parcels: Vec<Parcel>, counts: &[usize]) -> Bytes {
+    let (mut packer, mut rest) = (Packer::default(), parcels.iter_mut());
+    for count in counts {
+        let lay_bare = |Parcel { frame, .. }: &mut Parcel| std::mem::replace(frame, frame.bare());
+        packer.listings.push(Listing::of(&Vec::from_iter(rest.by_ref().take(*count).map(lay_bare))));
+    }
+    packer.pack(&parcels, &FirstKnown::default(), Effort::Usual)
+}
+
+fn batch_in(bytes: &[u8]) -> Option<Batch> {
+    match decode(bytes).ok()? {
+        Message::Batch(delivery) => Some(delivery.batch),
+        Message::BatchWithListings(batch, listings) => Some(Batch { listings, ..batch }),
+        _ => None,
+    }
+}
+
+proptest! {
+    #[test]
+    fn listings_fill_their_frames_and_no_damage_to_them_panics(parcels in vec(parcel(), 4), at: usize, byte: u8) {
+        let unpack = |bytes: &[u8]| Unpacker::default().unpack(&batch_in(bytes)?, &FirstKnown::default()).ok();
+        let mut bytes = pack_with_listings(parcels.clone(), &[1, 2]).to_vec();
+        prop_assert_eq!(unpack(&bytes), Some(parcels));
+        let length = bytes.len();
+        bytes[at % length] = byte;
+        unpack(&bytes);
+    }
+}
+
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
     use proptest::strategy::ValueTree;
 
     let mut runner = proptest::test_runner::TestRunner::deterministic();
-    let batch = |effort| {
+    let mut parcels = || {
         let mut parcels = vec(parcel(), 6).new_tree(&mut runner).unwrap().current();
         let keys = parcels.iter_mut().flat_map(|parcel| &mut parcel.frame.keys);
         let parts = keys.flat_map(|key| &mut key.units).flat_map(|unit| &mut unit.parts);
@@ -246,21 +276,23 @@ fn the_wire_agrees_with_its_saved_samples() {
         let signature = cellmesh_replica::Signature { certificate: "certificate".into(), bytes: "signature".into() };
         vouchers.push(cellmesh_replica::Voucher { writes: vec![(RING.clone(), known.with(dot))].into(), signature });
         closings.push((frame.span.clone(), Closing { round: 3, dot, known }));
-        Packer::default().pack(&parcels, &FirstKnown::default(), effort).into()
+        parcels
     };
+    let batches = EFFORTS.map(|effort| Packer::default().pack(&parcels(), &FirstKnown::default(), effort).into());
+    let with_listings = pack_with_listings(parcels(), &[2, 3]).into();
     let read = |bytes: &[u8]| {
-        let Message::Batch(delivery) = decode(bytes).ok()? else { return None };
         let meaning = |Parcel { frame, summary, closings, vouchers }: Parcel| {
             let Frame { span, base, upto, swept, keys, removals } = frame;
             (span, base, upto, swept, keys, removals, summary, closings, vouchers)
         };
-        let parcels = Unpacker::default().unpack(&delivery.batch, &FirstKnown::default()).ok()?;
+        let parcels = Unpacker::default().unpack(&batch_in(bytes)?, &FirstKnown::default()).ok()?;
         postcard::to_stdvec(&parcels.into_iter().map(meaning).collect_vec()).ok()
     };
     cellmesh_samples::Samples::default()
         .message::<Message>("message")
         .message::<parts::Columns>("receipts")
         .message::<Patches>("patches")
-        .coded("batch", EFFORTS.map(batch).into(), read)
+        .coded("batch", batches.into(), read)
+        .coded("batch-with-listings", vec![with_listings], read)
         .check("sync");
 }

@@ -19,6 +19,16 @@ pub(crate) struct Actors {
 }
 
 impl Actors {
+    /// A table that starts with the actors of a vector which both ends have.
+    pub fn for_reading(vector: &Vector) -> Self {
+        Self { numbers: HashMap::default(), last_dots: vector.dots().collect() }
+    }
+
+    /// The same at the end that writes.
+    pub fn for_writing(vector: &Vector) -> Self {
+        Self { numbers: vector.dots().map(|dot| dot.actor).zip(0..).collect(), ..Self::for_reading(vector) }
+    }
+
     /// The actor's number. A new actor takes the next one, and its id is written to `ids`.
     pub fn number(&mut self, actor: Actor, ids: &mut Column) -> usize {
         *self.numbers.entry(actor).or_insert_with(|| {

@@ -211,22 +211,3 @@ fn a_backlog_ends_behind_another_link_that_fills_their_line() {
     overfill(&mut net, "{stock}", 30);
     assert_eq!(count_keys(&net, 1, "{low}", 50), 50);
 }
-
-#[test]
-fn a_home_that_sends_much_to_field_cells_coalesces_heavy_windows_for_longer() {
-    let bytes = |keys: u64, fan_out_bytes_per_second| {
-        let mut net = Net::new(2, 64 << 20);
-        (net.config.pace, net.holders, net.bytes_per_second) = (Pace::FIELD, [1].into(), 50_000_000);
-        net.config.fan_out_bytes_per_second = fan_out_bytes_per_second;
-        net.connect(0, 1);
-        for round in 0..60 {
-            (0..keys)
-                .for_each(|key| net.set(0, &format!("{{hot}}:{key}"), &crate::oversize::noise(round << 32 | key, 200)));
-            net.run(Duration::from_millis(500));
-        }
-        net.catch_up();
-        net.take_bytes()
-    };
-    assert!(bytes(200, 10_000) < bytes(200, usize::MAX) / 5 * 3);
-    assert!(bytes(20, 1) > bytes(20, usize::MAX) / 10 * 9, "light windows are as frequent as ever");
-}

@@ -23,6 +23,7 @@ mod patches;
 mod receipts;
 mod recovery;
 mod resets;
+mod sharing;
 mod storm;
 mod stragglers;
 mod throttle;
