@@ -57,6 +57,7 @@ struct State {
     largest_batch_bytes: usize,
     first_unreadable_segment: Option<u64>,
     is_upgrading: bool,
+    is_behind: bool,
 }
 
 /// A store and a log device in memory. Clones are handles to the same disk.
@@ -64,6 +65,7 @@ struct State {
 pub struct MemoryDisk {
     state: Arc<Mutex<State>>,
     rows_read: Arc<AtomicUsize>,
+    lookups: Arc<AtomicUsize>,
     /// None, unless the disk is slow.
     held_reads: Arc<Mutex<Option<Vec<Read>>>>,
     after_read: Arc<Mutex<Option<Read>>>,
@@ -124,9 +126,19 @@ impl MemoryDisk {
         self.rows_read.load(Ordering::Relaxed)
     }
 
+    /// How many of those were looked up one by one, which costs a real store ten times as much.
+    pub fn lookups(&self) -> usize {
+        self.lookups.load(Ordering::Relaxed)
+    }
+
     /// Starts or ends a fault.
     pub fn set_fault(&self, fault: Fault) {
         self.state.lock().fault = fault;
+    }
+
+    /// Has the store report that it has too much to compact, or no longer.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.state.lock().is_behind = is_behind;
     }
 
     /// Sets the room that it reports. Writes take none of that.
@@ -250,6 +262,7 @@ impl Rows for Tables {
 impl Rows for MemoryDisk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
         self.rows_read.fetch_add(1, Ordering::Relaxed);
+        self.lookups.fetch_add(1, Ordering::Relaxed);
         let (value, between) = (self.tables().get(table, key), self.after_read.lock().take());
         between.into_iter().for_each(|between| between());
         value
@@ -300,7 +313,7 @@ impl Store for MemoryDisk {
     }
 
     fn is_behind(&self) -> bool {
-        false
+        self.state.lock().is_behind
     }
 
     fn snapshot(&self) -> Box<dyn Rows> {

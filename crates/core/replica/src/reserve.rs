@@ -4,6 +4,8 @@
 //! range fill together and a deletion reaches them only behind the last writes. Work that frees room may use more. The rest
 //! is for the store, which needs room to give room back. The log is freed as the reserve is used, so that it never keeps it.
 
+use std::time::Duration;
+
 use cellmesh_crdt::{Frame, KeyDelta};
 
 use crate::{Event, Refusal, Replica};
@@ -92,6 +94,19 @@ impl Replica {
     /// Whether merges wait for the store now.
     pub fn makes_merges_wait(&self) -> bool {
         self.log.stops_merges()
+    }
+
+    /// Whether the store should compact before it is given more in bulk.
+    pub fn is_store_behind(&self) -> bool {
+        self.cache.backing.store.is_behind()
+    }
+
+    /// Whether backlogs wait for that at this uptime. Otherwise the store would soon stall every write, clients' too.
+    ///
+    /// Clients alone may keep it behind for good, so a small part of each second is exempt.
+    pub fn holds_backlogs(&self, uptime: Duration) -> bool {
+        const EXEMPT_MILLISECONDS: u32 = 40;
+        uptime.subsec_millis() >= EXEMPT_MILLISECONDS && self.is_store_behind() && self.health().is_ok()
     }
 
     /// [`Self::check_open_for`] for one frame. Large ones can fill the log faster than it is found to be too large, and then leave the store

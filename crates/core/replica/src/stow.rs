@@ -215,11 +215,6 @@ impl Replica {
         Arc::strong_count(&self.cache.stowage.writers) > 1
     }
 
-    /// Whether the store should compact before more is stowed.
-    pub fn is_store_behind(&self) -> bool {
-        self.cache.backing.store.is_behind()
-    }
-
     /// Begins to stow the large payloads of frames that are about to be merged, unless they had better go by the log.
     ///
     /// That takes several syncs on another thread, so it is worth it only for some megabytes.

@@ -18,6 +18,9 @@ impl Replica {
         for key in self.staged_keys(&RING) {
             let _span = self.span_lock.lock(&key);
             if self.choose(&key) || self.is_shut(&key) {
+                if self.holds_backlogs(now.uptime) {
+                    return Err(Refusal::Busy);
+                }
                 self.take_step(&key, now)?;
                 has_stepped = true;
             }

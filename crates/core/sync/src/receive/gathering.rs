@@ -38,7 +38,7 @@ impl Receiver {
     ) -> Result<Option<Duration>, Error> {
         loop {
             let has_lot = self.has_whole_lot();
-            if has_lot && !self.is_store_behind(replica) {
+            if has_lot && !self.waits_for_store(replica, now) {
                 self.decide(replica)?;
             }
             self.begin_lot(replica, now);
@@ -61,7 +61,7 @@ impl Receiver {
                     return Ok(Some(until));
                 }
             }
-            if self.is_store_behind(replica) {
+            if self.waits_for_store(replica, now) {
                 return Ok(Some(now + self.config.retry / 5));
             }
             self.decide(replica)?;
@@ -108,8 +108,9 @@ impl Receiver {
         Ok(())
     }
 
-    fn is_store_behind(&self, replica: &Replica) -> bool {
-        self.gathered().0 >= self.config.lot_bytes_min && replica.is_store_behind() && replica.health().is_ok()
+    /// New writes do not wait, unless they are as heavy as a lot.
+    fn waits_for_store(&self, replica: &Replica, now: Duration) -> bool {
+        (self.share.takes_backlog() || self.gathered().0 >= self.config.lot_bytes_min) && replica.holds_backlogs(now)
     }
 
     fn lot_bytes(&self) -> usize {

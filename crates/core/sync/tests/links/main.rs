@@ -24,6 +24,7 @@ mod receipts;
 mod recovery;
 mod resets;
 mod sharing;
+mod slow_stores;
 mod storm;
 mod stragglers;
 mod throttle;

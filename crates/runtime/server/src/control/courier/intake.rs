@@ -120,6 +120,11 @@ impl Intake {
 
     /// Returns whether the cell still keeps the frame's range.
     fn accept(&self, frame: &Frame, source: Source) -> Result<bool> {
+        /// How often it looks whether the store has caught up.
+        const STORE_LOOK_GAP: std::time::Duration = std::time::Duration::from_millis(10);
+        while self.storage.replica().holds_backlogs(self.clock.now().uptime) {
+            std::thread::sleep(STORE_LOOK_GAP);
+        }
         loop {
             match self.storage.replica().accept(frame, source, self.clock.now()) {
                 Ok(Verdict::Accepted(_) | Verdict::Staged { .. }) => return Ok(true),
