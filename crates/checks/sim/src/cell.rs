@@ -299,6 +299,9 @@ impl World {
         ] {
             self.run_soon(index, task);
         }
+        if !self.cells[index].replica.staged_keys(&RING).is_empty() {
+            self.run_soon(index, Task::MergeStaged);
+        }
         self.wake_voter(index);
     }
 

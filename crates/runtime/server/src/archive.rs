@@ -32,6 +32,7 @@ impl Archive {
         config.large_keys.derive = Some(cellmesh_types::derive);
         let disk = Disk::open(scratch, &config, &StoreConfig::default(), Actor::from_random(rand::random()))?;
         anyhow::ensure!(disk.replica().damaged().is_empty(), "some of its data is damaged");
+        disk.replica().finish_shut_keys(Now::default())?;
         let unix_ms = cellmesh_mesh::corrected_time_ms(disk.replica(), unix_ms)?;
         let whole = cellmesh_mesh::whole_spans(disk.replica())?;
         Ok(Self { disk, now: Now { unix_ms, ..Now::default() }, whole })

@@ -11,7 +11,7 @@ use super::overlay::Overlay;
 use super::owner::Owner;
 use super::pressure::Pressure;
 use super::shard::Usage;
-use super::{Backing, Epoch};
+use super::{Backing, Epoch, StoredUnits};
 use crate::store::row::{Content, Fingerprint, Fingerprints, Head, Units, fill};
 use crate::store::{Batch, Table, row_key};
 use crate::{Lsn, StorageError};
@@ -190,6 +190,22 @@ impl Entry {
         Ok(())
     }
 
+    /// The same if a payload that is unread or squeezed is needed. `needs` is given all units, and its unit and part.
+    pub fn complete_for(
+        &mut self,
+        backing: &Backing,
+        needs: impl Fn(&[Unit], &Unit, &Part) -> bool,
+    ) -> Result<(), StorageError> {
+        let (true, Body::Whole(units)) = (self.is_raw, &self.body) else { return Ok(()) };
+        let is_raw = |unit: &Unit, part: &Part, version: &Version| {
+            version.is_squeezed() || self.payloads.iter().any(|it| it.is_unread(&unit.name, &part.name, version))
+        };
+        let mut parts = units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part)));
+        let is_needed =
+            parts.any(|(unit, part)| part.versions.iter().any(|it| is_raw(unit, part, it)) && needs(units, unit, part));
+        if is_needed { self.complete(backing) } else { Ok(()) }
+    }
+
     /// The most that [`Self::complete`] would read.
     #[inline]
     pub fn unread_bytes(&self) -> usize {
@@ -284,6 +300,16 @@ impl Entry {
     pub fn needs_store(&self, backing: &Backing, name: &[u8]) -> bool {
         let owner = Owner { backing, position: self.position, key: &self.key };
         matches!(&self.body, Body::Split(overlay) if overlay.needs_store(&owner, name))
+    }
+
+    /// Caches those of the units that still hold, now that the store has this epoch.
+    pub fn take_units(&mut self, backing: &Backing, stored: Epoch, units: StoredUnits) {
+        if let Body::Split(overlay) = &mut self.body
+            && units.stored_in == stored
+        {
+            probe!("a large key's units are read in one pass");
+            overlay.take_slots(&Owner { backing, position: self.position, key: &self.key }, units.slots);
+        }
     }
 
     /// Brings these units of a large key into the processor's cache. No name is taken for a small key.

@@ -38,6 +38,7 @@ use self::bundles::{Bundle, Bundles};
 use self::entry::Entry;
 pub use self::long_holds::LongHold;
 use self::long_holds::LongHolds;
+pub(crate) use self::preload::StoredUnits;
 use self::pressure::Pressure;
 use self::shard::Shard;
 use crate::scope::Layout;

@@ -115,6 +115,13 @@ impl Overlay {
         self.slots.get(name).is_none() && self.rest.needs_store(owner, name)
     }
 
+    /// Takes what the store has of some units, where nothing else is known of them.
+    pub fn take_slots(&mut self, owner: &Owner, slots: Vec<Slot>) {
+        for slot in slots.into_iter().filter(|slot| self.rest.needs_store(owner, &slot.unit.name)) {
+            _ = self.slots.get_or_make(&slot.unit.name.clone(), || Ok(slot));
+        }
+    }
+
     pub fn prefetch(&self, names: impl Iterator<Item = Blob>) {
         /// Fewer slots stay in the processor's cache.
         const SLOTS_MIN: usize = 4096;

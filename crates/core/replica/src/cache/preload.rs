@@ -1,15 +1,59 @@
 //! Finding out whether a command would wait for the disk, and reading what it needs with no lock held.
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::{Blob, KeyDelta, Position};
 
-use super::Cache;
 use super::entry::Entry;
+use super::owner::Owner;
 use super::shard::StoredHead;
+use super::slots::Slot;
+use super::{Cache, Epoch};
 use crate::store::row::Head;
+use crate::store::walk::read_sorted;
 use crate::store::{Rows, Table, row_key};
 use crate::{Loan, StorageError};
 
+/// Units of a large key, which were read with no lock held. Each holds while the cache lacks it, until another epoch is stored.
+pub(crate) struct StoredUnits {
+    pub(super) stored_in: Epoch,
+    pub(super) slots: Vec<Slot>,
+}
+
 impl Cache {
+    /// For each of some cached large keys, in order, the listed units that only the store knows. They are read in one pass.
+    pub fn read_units<'a>(&self, deltas: impl Iterator<Item = &'a KeyDelta>) -> Result<Vec<StoredUnits>, StorageError> {
+        let (backing, stored_in) = (&self.backing, self.stored_epoch());
+        let lacked = |delta: &'a KeyDelta| {
+            let shard = self.lock(delta.position);
+            let entry = shard.find(delta.position, &delta.key);
+            let names = delta.units.iter().map(|unit| &unit.name);
+            let names = Vec::from_iter(names.filter(|name| entry.is_some_and(|it| it.needs_store(backing, name))));
+            (Owner { backing, position: delta.position, key: &delta.key }, names)
+        };
+        let lacked = Vec::from_iter(deltas.map(lacked));
+        let rows =
+            lacked.iter().flat_map(|(it, names)| names.iter().map(|name| row_key::unit(it.position, it.key, name)));
+        let rows = Vec::from_iter(rows);
+        let values = read_sorted(&*backing.store, &rows)?;
+        if backing.readers.is_disk_bound() {
+            let stored = rows.iter().zip(&values).filter_map(|(row, value)| Some((row, value.as_ref()?)));
+            let apart =
+                stored.filter_map(|(row, value)| Some((row, backing.codec.decode_unit(&[], value).ok()?.apart)));
+            let payloads = apart.flat_map(|(row, apart)| apart.into_iter().map(|it| it.row_key(row)));
+            // The system keeps their pages for the reads below.
+            _ = backing.store.get_many(Table::Payloads, payloads.collect());
+        }
+        let mut values = values.into_iter();
+        let decode = |(owner, names): (Owner, Vec<&Blob>)| {
+            // A payload may have been replaced since its row was read. Any other failure is left for the merge to find.
+            let slots = names.into_iter().zip(&mut values).filter_map(|(name, value)| match value {
+                Some(value) => owner.decode(name, &value).ok(),
+                None => Some(Slot::absent(name)),
+            });
+            StoredUnits { stored_in, slots: slots.collect() }
+        };
+        Ok(lacked.into_iter().map(decode).collect())
+    }
+
     /// Whether opening the key and looking at these units needs no disk.
     pub fn is_in_memory<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) -> bool {
         let (backing, mut shard) = (&self.backing, self.lock(position));
@@ -49,11 +93,6 @@ impl Cache {
             Some((_, rows)) => rows.iter().for_each(|row| drop(self.backing.store.get(Table::Payloads, row))),
             None => self.preload_head(position, key, loan),
         }
-        self.preload_units(position, key, units);
-    }
-
-    /// Reads these units of a cached key into the store's cache.
-    pub fn preload_units<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) {
         for name in units {
             if self.lock(position).find(position, key).is_some_and(|entry| entry.needs_store(&self.backing, name)) {
                 let _ = self.read_unit(&*self.backing.store, position, key, name);

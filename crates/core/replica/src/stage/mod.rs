@@ -239,14 +239,14 @@ impl Replica {
         deletions
     }
 
-    /// Reads the stage back, and finishes the merges that a crash cut short. On a full disk their keys stay shut.
+    /// Reads the stage back. A key whose merge a crash cut short is shut until the driver has [finished](Self::merge_staged) it.
     pub(crate) fn recall_stage(&self) -> Result<(), Refusal> {
         let mut state = self.stage.state.lock();
         for (id, strip) in self.saved_strips()? {
             state.last_number = state.last_number.max(id);
             let key = state.key_of(&strip.span);
             if strip.is_chosen {
-                probe!("a start finishes the merge of a key");
+                probe!("a start finds a key in mid-merge");
                 self.shut(key);
             }
             key.strips.set(id, strip);
@@ -254,10 +254,6 @@ impl Replica {
         // Damage may have taken what they built on.
         state.keys.values_mut().filter(|key| !key.is_shut()).for_each(|key| _ = self.prune(key));
         state.keys.retain(|_, key| !key.strips.is_empty());
-        drop(state);
-        match self.finish_shut_keys(Now::default()) {
-            Err(Refusal::DiskFull) => Ok(()),
-            finished => finished,
-        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod row;
 pub(crate) mod row_key;
 mod sorted;
 pub(crate) mod sorting;
+pub(crate) mod walk;
 
 use std::ops::{ControlFlow, Range};
 

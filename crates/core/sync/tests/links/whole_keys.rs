@@ -276,12 +276,15 @@ fn known_bug_a_key_is_shut_for_as_long_as_its_pieces_take_to_merge() {
 }
 
 #[test]
-fn a_start_finishes_the_merge_that_a_crash_cut_short() {
+fn a_start_serves_other_keys_while_it_finishes_the_merge_that_a_crash_cut_short() {
     for seed in 0..4 {
         let mut net = in_mid_merge();
         net.cells[1].disk.crash(seed);
         net.restart(1, net.cells[1].disk.clone());
-        assert!(try_to_read(&net, KEY).is_ok() && !is_staged(&net, 1));
+        assert_eq!([KEY, "other"].map(|key| try_to_read(&net, key)), [Err(Refusal::Busy), Ok(())]);
+        net.hold(1, TaskKind::MergeStaged, false);
+        run_until(&mut net, "the key is open", |net| try_to_read(net, KEY).is_ok());
+        assert!(!is_staged(&net, 1));
         assert_eq!(net.payloads(1, KEY).len(), MEMBERS as usize);
     }
 }
@@ -492,4 +495,21 @@ fn a_deadline_that_is_set_while_pieces_wait_takes_none_of_them() {
     run_until(&mut net, "the key has come", Net::is_caught_up);
     net.run(Duration::from_secs(2));
     assert_eq!([0, 1].map(|cell| net.read(cell, "SCARD k").unwrap()), ["2000"; 2]);
+}
+
+#[test]
+fn the_members_that_a_large_key_has_in_the_store_are_not_looked_up_one_by_one() {
+    let mut net = filled(2, 1);
+    net.bytes_per_second = 10_000_000;
+    net.connect(0, 1);
+    net.catch_up();
+    net.cells[1].replica.trim_log().unwrap();
+    net.restart(1, net.cells[1].disk.clone());
+    (MEMBERS / 2..2 * MEMBERS).for_each(|number| put(&mut net, 0, number));
+    let before = net.cells[1].disk.lookups();
+    net.connect(0, 1);
+    run_until(&mut net, "the link has caught up", Net::is_caught_up);
+    let lookups = net.cells[1].disk.lookups() - before;
+    assert!(lookups < MEMBERS as usize / 20, "{lookups} rows were looked up");
+    assert_eq!(net.payloads(1, KEY), net.payloads(0, KEY));
 }
