@@ -23,6 +23,10 @@ const FIRST_GROWTH: f64 = 4.0;
 const FIRST_BYTES_PER_ROUND_TRIP: f64 = 128e3;
 /// A longer round trip is that of a handshake which began in the dark, or of a starved peer.
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
+/// No satellite or mobile link has so short a round trip.
+const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(3);
+/// The lightest effort sends about so many times the bytes of the others.
+const LIGHTEST_FACTOR: f64 = 2.0;
 /// An effort is kept until the rate passes its limit by this factor.
 const HYSTERESIS: f64 = 1.5;
 /// How long the effort does not rise after the link was found with room. It doubles each time.
@@ -200,7 +204,11 @@ impl Level {
             return;
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
-        self.effort = if 2 * period.timely_bytes >= period.bytes {
+        let is_unbilled = self.round_trip < LOCAL_ROUND_TRIP && strongest_for(self.best_rate) < Effort::Usual;
+        self.effort = if is_unbilled && self.best_rate >= LIGHTEST_FACTOR * rate {
+            // Compressing costs both ends more than all else, and can itself keep the rate as low as that of a billed link.
+            Effort::Lightest
+        } else if 2 * period.timely_bytes >= period.bytes {
             self.for_full_link(rate, means, now)
         } else if self.bytes_are_dear && 2 * period.rested >= lasted {
             // It waits for its peer or its turn on the line, so the rate says little about the link.
@@ -265,6 +273,10 @@ mod tests {
 
     /// The effort after each phase of (seconds, bytes a second, limit), on a link that may be billed.
     fn efforts<const N: usize>(means: Means, phases: [(usize, usize, Limit); N]) -> [Effort; N] {
+        efforts_over(Path::default(), means, phases)
+    }
+
+    fn efforts_over<const N: usize>(path: Path, means: Means, phases: [(usize, usize, Limit); N]) -> [Effort; N] {
         let (mut level, mut now) = (Level::new(true), Duration::ZERO);
         phases.map(|(seconds, bytes_per_second, limit)| {
             for _ in 0..100 * seconds {
@@ -274,7 +286,7 @@ mod tests {
                 (limit == Limit::Receiver).then(|| level.note_peer_behind(now));
                 (limit != Limit::Sender).then(|| level.note_rest(now));
                 let queued_bytes = if limit == Limit::LinkSync { 2 * bytes } else { bytes };
-                level.note_path(Path { queued_bytes, ..Path::default() }, now + STEP);
+                level.note_path(Path { queued_bytes, ..path }, now + STEP);
             }
             level.get()
         })
@@ -315,6 +327,18 @@ mod tests {
             efforts(AMPLE, [(1, 1_750_000, Limit::LinkSync), (2, 90_000, Limit::Receiver)]),
             [Effort::Strong; 2]
         );
+    }
+
+    #[test]
+    fn a_ship_on_a_fast_local_network_is_not_kept_slow_by_its_own_compression() {
+        for limit in [Limit::Sender, Limit::Receiver, Limit::LinkSync] {
+            let is_lightest = |(milliseconds, bytes_per_second)| {
+                let path = Path { round_trip: Duration::from_millis(milliseconds), bytes_per_second, queued_bytes: 0 };
+                efforts_over(path, AMPLE, [(2, 5_000_000, limit)]) == [Effort::Lightest]
+            };
+            let paths = [(1, 200_000_000), (40, 200_000_000), (1, 11_000_000)];
+            assert_eq!(paths.map(is_lightest), [true, false, false]);
+        }
     }
 
     #[test]
