@@ -1,6 +1,5 @@
-//! Looking over the data without changing it: paging through keys, and sizes.
+//! Looking over the data without changing it: sizes, and where the load is.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Border, Now, Position, Unit};
@@ -8,67 +7,12 @@ use itertools::Itertools;
 
 use crate::store::row::Content;
 use crate::store::{Table, meta, row_key};
-use crate::{Positions, Refusal, Replica, StorageError};
+use crate::{Positions, Refusal, Replica};
 
 /// A range with at most this many units is read to find its median. For a larger one the store's estimates will do.
 const EXACT_MEDIAN_UNITS_MAX: usize = 50_000;
 
-/// Some keys in order.
-#[derive(Debug, PartialEq, Eq)]
-pub struct KeyPage {
-    /// Keys that may exist. Only a read can tell whether one shows anything.
-    pub keys: Vec<(Position, Blob)>,
-    /// Where the next page starts, unless this is the last.
-    pub next: Option<Position>,
-}
-
 impl Replica {
-    /// About `count` keys from the start of the range. Keys at one position always share a page.
-    pub fn scan_keys(&self, positions: Positions, count: usize) -> Result<KeyPage, Refusal> {
-        self.health.check_readable()?;
-        let mut found = BTreeSet::new();
-        // The position beyond which keys have been left out.
-        let mut last = *positions.end();
-        let mut add = |position: Position, key: &Blob| {
-            if position <= last && found.insert((position, key.clone())) && found.len() > count.max(1) * 2 {
-                last = found.iter().nth(count.saturating_sub(1)).map_or(last, |(position, _)| *position);
-                found.retain(|(position, _)| *position <= last);
-            }
-            position <= last
-        };
-        self.cache.for_each_unstored(&positions, |entry| _ = add(entry.position, &entry.key));
-        let bundled = self.cache.bundles.scan(&positions, |row, _| {
-            row_key::parse(row)
-                .map(|row| if add(row.position, &row.key) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-        });
-        bundled
-            .and_then(|()| self.stored_keys(positions.clone(), &mut add))
-            .map_err(|error| self.health.read_failed(error))?;
-        let last = found.iter().nth(count.saturating_sub(1)).map_or(last, |(position, _)| *position);
-        let keys = found.into_iter().take_while(|(position, _)| *position <= last).collect();
-        Ok(KeyPage { keys, next: (last < *positions.end()).then(|| Position(last.0 + 1)) })
-    }
-
-    /// Visits the store's keys for as long as the visitor says so, and steps over the rows of large keys' units.
-    fn stored_keys(
-        &self,
-        positions: Positions,
-        visit: &mut impl FnMut(Position, &Blob) -> bool,
-    ) -> Result<(), StorageError> {
-        let mut rows = row_key::span(&Border::around(positions));
-        loop {
-            let mut resume = None;
-            self.cache.backing.store.scan(Table::Items, row_key::borrow(&rows), &mut |row, _| {
-                let row = row_key::parse(row)?;
-                resume = row.unit.map(|_| row_key::units_from(row.position, &row.key, &[]).end);
-                let goes_on = resume.is_none() && visit(row.position, &row.key);
-                Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
-            })?;
-            let Some(start) = resume else { return Ok(()) };
-            rows.start = start;
-        }
-    }
-
     /// The size of a unit as it is stored, with its name and before compression.
     pub fn stored_bytes(&self, unit: &Unit) -> usize {
         let (mut row, mut apart) = (Vec::new(), Vec::new());
@@ -117,6 +61,12 @@ impl Replica {
         let rows = row_key::span(&Border::around(positions));
         let bytes = |table| self.cache.backing.store.approximate_bytes(table, row_key::borrow(&rows));
         bytes(Table::Items) + bytes(Table::Payloads)
+    }
+
+    /// The same without large values. It is what a walk over the range's keys reads.
+    pub fn row_bytes_in(&self, positions: Positions) -> u64 {
+        let rows = row_key::span(&Border::around(positions));
+        self.cache.backing.store.approximate_bytes(Table::Items, row_key::borrow(&rows))
     }
 
     /// A position after the range's first that about half its bytes lie before, unless all are at one position.

@@ -59,6 +59,8 @@ pub struct Config {
     pub notification_bytes_max: usize,
     /// Keys that one step of a scan looks at.
     pub scan_page_keys_max: usize,
+    /// `INFO` counts the keys exactly if their rows take at most this much in the store, and else from samples.
+    pub counted_row_bytes_max: u64,
     /// Those of queries.
     pub query: cellmesh_query::Limits,
     /// The durations of forwarding, and the deadline of every reply.
@@ -132,6 +134,7 @@ impl Default for Config {
             subscriptions_max: 10_000,
             notification_bytes_max: 32 << 20,
             scan_page_keys_max: 1000,
+            counted_row_bytes_max: 64 << 20,
             query: cellmesh_query::Limits::default(),
             forward: cellmesh_forward::Config::default(),
             tick: Duration::from_millis(2),

@@ -1,11 +1,13 @@
 //! What the cluster commands report about a key: its type, the values that lost, and its size.
 
-use cellmesh_crdt::{Actor, Blob, Closing, Key, TALLIES, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Key, Part, TALLIES, Unit, Version};
 use cellmesh_resp::format_double;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
+use crate::erasure::ERASURE_UNIT;
+use crate::expiry::EXPIRY_UNIT;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
 use crate::stream::entries::fields;
@@ -16,6 +18,26 @@ use crate::{expiry, json, list, once, stream};
 /// The type that the key shows, unless it does not exist.
 pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
     Entry::despite_loss(key, Entry::kind)
+}
+
+/// Whether [`kind_of`] may look at the payloads of this part, which is in one of a key's units.
+pub fn kind_needs(units: &[Unit], unit: &Unit, part: &Part, clock_ms: u64) -> bool {
+    let may_hide = |it: &Unit| match &*it.name {
+        EXPIRY_UNIT => expiry::may_have_ended(it, clock_ms),
+        name => name == ERASURE_UNIT,
+    };
+    let is_told_by_names = match Kind::of(unit) {
+        Some(Kind::Document) => json::has_text(unit),
+        Some(Kind::String | Kind::Hash | Kind::List) => !number::is_number_part(part),
+        Some(Kind::Stream) => !stream::is_record(&unit.name),
+        Some(Kind::Ranked | Kind::Set | Kind::Graph | Kind::Stock) | None => false,
+    };
+    !is_told_by_names || units.iter().any(may_hide)
+}
+
+/// The same for the time that the key has left.
+pub fn time_left_needs(units: &[Unit], unit: &Unit, part: &Part, clock_ms: u64) -> bool {
+    kind_needs(units, unit, part, clock_ms) || units.iter().any(|it| *it.name == *EXPIRY_UNIT)
 }
 
 /// Whether the key shows anything, or has conflicts that `DEL` clears.

@@ -54,7 +54,9 @@ pub use expiry::{
 pub use fields::{Fields, Found, Prospect, TooBroad, with_units};
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
-pub use inspect::{Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_of, needs_deleting, path_of};
+pub use inspect::{
+    Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_needs, kind_of, needs_deleting, path_of, time_left_needs,
+};
 pub use kind::Kind;
 pub use lost::{give_up_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};

@@ -1,5 +1,7 @@
 //! Keys that must first be read from a slow disk.
 
+use cellmesh_session::Config;
+
 use crate::world::{FIELD, STEP, World};
 
 #[test]
@@ -70,4 +72,62 @@ fn a_watched_key_that_only_leaves_the_cache_trips_nothing() {
         while world[FIELD].replica.write_back().unwrap() {}
     }
     assert_eq!(world.run(client, "MULTI; SET {own}k 2; EXEC"), "OK; QUEUED; [OK]", "the watch is tripped");
+}
+
+/// Has the field cell run these commands, and then have their keys only in its store.
+fn stored(mut world: World, commands: impl Iterator<Item = String>) -> World {
+    commands.for_each(|command| assert!(!world.run_at(FIELD, &command).contains("ERR"), "{command}"));
+    world[FIELD].replica.trim_log().unwrap();
+    world.restart(FIELD);
+    world
+}
+
+#[test]
+fn listings_read_each_row_once_and_no_large_value() {
+    let large = "x".repeat(3000);
+    let writes = [
+        format!("SET K {large}"),
+        format!("SET K {large} EX 1000"),
+        format!("JSON.SET K $ [1,{}]; JSON.NUMINCRBY K $[0] 1", "1,".repeat(1500) + "1"),
+        format!("HSET K field {large}"),
+        format!("RPUSH K {large}"),
+        format!("XADD K * field {large}"),
+        "INCR K".to_owned(),
+        "ZADD K 1 member".to_owned(),
+    ];
+    let keys = 10 * writes.len();
+    let command = |number: usize| writes[number % writes.len()].replace(" K", &format!(" {{own}}{number}"));
+    let mut world = stored(World::new(), (0..keys).map(command));
+    let disk = world[FIELD].disk.clone();
+    let kinds = [("string", 30), ("ReJSON-RL", 10), ("hash", 10), ("list", 10), ("stream", 10), ("zset", 10)];
+    for (kind, count) in kinds {
+        let (rows, lookups) = (disk.rows_read(), disk.lookups());
+        let found = world.run_at(FIELD, &format!("SCAN 0 MATCH {{own}}* COUNT 1000 TYPE {kind}"));
+        assert_eq!(found.matches("{own}").count(), count, "{found}");
+        assert_eq!((disk.rows_read() - rows, disk.lookups() - lookups), (keys, 0));
+    }
+    assert!(world.run_at(FIELD, "INFO keyspace").contains(&format!("keys={keys},expires=10,")));
+    assert_eq!(world[FIELD].replica.cache_bytes(), 0, "they push other keys out of the cache");
+}
+
+#[test]
+fn a_listing_leaves_out_a_stored_large_value_that_has_expired() {
+    let set = |(key, seconds)| format!("SET {{own}}{key} {} EX {seconds}", "x".repeat(3000));
+    let mut world = stored(World::new(), [("brief", 1), ("lasting", 1000)].into_iter().map(set));
+    world.pass(std::time::Duration::from_secs(2));
+    assert_eq!(world.run_at(FIELD, "KEYS {own}*"), "[{own}lasting]");
+}
+
+#[test]
+fn info_counts_a_large_store_from_samples() {
+    const KEYS: usize = 40_000;
+    let mut world = World::new();
+    world.set_config(Config { counted_row_bytes_max: 512 << 10, ..world.config });
+    let pairs = |first| (first..first + 500).map(|number| format!(" {{own}}{number} 1")).collect::<String>();
+    let mut world = stored(world, (0..KEYS).step_by(500).map(|first| format!("MSET{}", pairs(first))));
+    let before = world[FIELD].disk.rows_read();
+    let info = world.run_at(FIELD, "INFO keyspace");
+    let count: usize = info.split(['=', ',']).nth(1).and_then(|count| count.parse().ok()).expect(&info);
+    assert!(count.abs_diff(KEYS) < KEYS / 50, "it counted {count}");
+    assert!(world[FIELD].disk.rows_read() - before < KEYS / 8);
 }

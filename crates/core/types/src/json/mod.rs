@@ -76,9 +76,12 @@ pub(crate) const COMMANDS: &[Command] = &[
 
 /// Whether a read would show anything of the document.
 pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
+    has_text(unit) || crate::lost::is_in(&unit.parts) || node::Node::root(&Document::new(unit, closings)).is_some()
+}
+
+/// Whether the whole document has been assigned. It then shows, whatever its edits are.
+pub(crate) fn has_text(unit: &Unit) -> bool {
     unit.find(&stored::Role::Assigned.at(&[])).is_ok()
-        || crate::lost::is_in(&unit.parts)
-        || node::Node::root(&Document::new(unit, closings)).is_some()
 }
 
 /// Whether the part's versions are concurrent values, of which the latest shows.
