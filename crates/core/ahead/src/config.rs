@@ -11,7 +11,7 @@ pub struct Config {
     pub strict: Duration,
     /// A link that has brought no bytes for this long is down.
     pub silence: Duration,
-    /// The memory for fetched keys. Lists and answers take up to three quarters as much again.
+    /// The memory for fetched keys. Lists, answers and what views have worked out take up to as much again.
     pub memory_bytes: usize,
 }
 

@@ -6,24 +6,41 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Gathered, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Step};
-use cellmesh_crdt::{Part, Unit, Vector, Version};
+use cellmesh_crdt::{Part, Unit, Vector, Version, planted, probe};
 
 use super::Fetched;
+use super::memories::{Basis, Memories, Worked};
+
+/// Test builds work a remembered view out again, unless that would hide what remembering gains.
+const CHECKED_VERSIONS_MAX: usize = 32;
 
 /// Runs a write on `local` if the fetched state makes no difference to what it writes. Returns its merged reply.
-pub(super) fn write_beside<R>(local: &mut dyn Key, merger: Merger, command: impl Fn(&mut dyn Key) -> R) -> Option<R> {
-    let time_ms = local.hybrid_time_ms();
+pub(super) fn write_beside<R>(
+    local: &mut dyn Key,
+    (fetched, known): (&Arc<Fetched>, Knowledge),
+    memories: &Memories,
+    command: impl Fn(&mut dyn Key) -> R,
+) -> Option<R> {
+    let (time_ms, key) = (local.hybrid_time_ms(), &fetched.delta().key);
     // A write must be later than all that was read, and only a merge moves the cell's clock on.
-    (merger.fetched.latest_ms < time_ms).then_some(())?;
-    let (reply, merged) = View::new(local, Some(merger)).try_write(time_ms, Vec::new(), &command)?;
-    let (_, plain) = View::new(local, None).try_write(time_ms, merged.names, &command)?;
+    (fetched.latest_ms < time_ms).then_some(())?;
+    let view = View::recall(local, key, Some((fetched, known)), memories);
+    let (reply, mut merged) = view.try_write(time_ms, Vec::new(), &command)?;
+    let names = std::mem::take(&mut merged.names);
+    let (_, mut plain) = View::recall(local, key, None, memories).try_write(time_ms, names, &command)?;
     (plain.edits == merged.edits).then_some(())?;
-    for ((unit, part), Edit { after, .. }) in plain.edits {
+    for ((unit, part), Edit { after, .. }) in std::mem::take(&mut plain.edits) {
         match after.iter().find(|version| version.dot.is_pending()) {
             Some(new) => local.put(&unit, &part, new.time_ms, new.payload.clone()),
             None => local.retain(&unit, &part, &|version| after.contains(version)),
+        }
+    }
+    for (draft, fetched) in [(merged, Some(fetched)), (plain, None)] {
+        if let Some(basis) = draft.unseen.and_then(|unseen| Basis::of(local, unseen)) {
+            memories.keep(key, fetched, draft.worked, basis);
         }
     }
     Some(reply)
@@ -56,7 +73,7 @@ struct Edit {
 #[derive(Default)]
 struct Draft {
     /// The units that were read or changed, and the changes since the last read.
-    units: BTreeMap<Blob, Unit>,
+    worked: Worked,
     gathered: Gathered,
     /// By unit and part.
     edits: BTreeMap<(Blob, Blob), Edit>,
@@ -66,7 +83,9 @@ struct Draft {
     names_used: usize,
     is_cleared: bool,
     needs_several_dots: bool,
-    memo: Option<Box<dyn Memo>>,
+    /// For the [`Basis`], unless the view cannot be remembered. The whole of it, if the view was.
+    unseen: Option<Vector>,
+    basis: Option<Basis>,
 }
 
 /// A key that merges a fetched state in as it is read, and keeps a command's changes to itself.
@@ -81,6 +100,49 @@ impl<'a> View<'a> {
         Self { under, merger, draft: Draft::default() }
     }
 
+    /// The same, with what the last view of the key worked out, if that still holds.
+    pub fn recall(
+        under: &'a mut dyn Key,
+        key: &Blob,
+        fetched: Option<(&'a Arc<Fetched>, Knowledge)>,
+        memories: &Memories,
+    ) -> Self {
+        let memory = memories.take(key, fetched.as_ref().map(|(fetched, _)| *fetched));
+        let mut view = Self::new(under, fetched.map(|(fetched, known)| Merger { fetched, known }));
+        let known = match &view.merger {
+            None => Vector::default(),
+            Some(Merger { fetched, known }) => match known.first_piece(&fetched.frame.span) {
+                (piece, known) if piece == fetched.frame.span => known,
+                _ => return view,
+            },
+        };
+        if let Some((mut worked, mut basis)) = memory
+            && basis.holds(&mut worked, view.under, &known)
+        {
+            if planted::ENABLED && basis.version_count() <= CHECKED_VERSIONS_MAX {
+                worked.units.keys().for_each(|name| view.load(name));
+                assert_eq!(view.draft.worked.units, worked.units, "a remembered view is what a new one would be");
+            }
+            view.draft = Draft { worked, unseen: Some(basis.unseen().clone()), basis: Some(basis), ..Draft::default() };
+        } else {
+            probe!("ahead: a view was worked out anew");
+            let unseen = view.merger.as_ref().map(|merger| Basis::unseen_of(merger.fetched, &known));
+            view.draft.unseen = Some(unseen.unwrap_or_default());
+        }
+        view
+    }
+
+    /// Keeps what a read has worked out.
+    pub fn remember(self, fetched: &Arc<Fetched>, memories: &Memories) {
+        let Draft { worked, edits, is_cleared, unseen, basis, .. } = self.draft;
+        if edits.is_empty()
+            && !is_cleared
+            && let Some(basis) = basis.or_else(|| Basis::of(self.under, unseen?))
+        {
+            memories.keep(&fetched.delta().key, Some(fetched), worked, basis);
+        }
+    }
+
     /// None if the command clears the key, or its edits cannot be repeated under one dot.
     fn try_write<R>(
         mut self,
@@ -90,21 +152,22 @@ impl<'a> View<'a> {
     ) -> Option<(R, Draft)> {
         (self.draft.time_ms, self.draft.names) = (Some(time_ms), names);
         let reply = command(&mut self);
+        self.catch_up();
         (!self.draft.is_cleared && !self.draft.needs_several_dots).then_some((reply, self.draft))
     }
 
     fn load(&mut self, name: &[u8]) {
-        if !self.draft.units.contains_key(name) {
+        if !self.draft.worked.units.contains_key(name) {
             let absent = Unit::named(name.into());
             let mine = self.under.unit(name).filter(|_| !self.draft.is_cleared).unwrap_or(&absent);
             let unit = self.merger.as_ref().map_or_else(|| mine.clone(), |merger| merger.merge(mine));
-            self.draft.units.insert(name.into(), unit);
+            self.draft.worked.units.insert(name.into(), unit);
         }
     }
 
     fn edit(&mut self, name: &[u8], part: &[u8], change: impl FnOnce(&[Version]) -> Vec<Version>) {
         self.load(name);
-        let Draft { units, gathered, edits, .. } = &mut self.draft;
+        let Draft { worked: Worked { units, .. }, gathered, edits, .. } = &mut self.draft;
         let before = gathered.versions(&units[name], part);
         let after = change(before);
         if before == after {
@@ -118,7 +181,7 @@ impl<'a> View<'a> {
 
     /// Makes the changes since the last read.
     fn catch_up(&mut self) {
-        let Draft { units, gathered, memo, .. } = &mut self.draft;
+        let Draft { worked: Worked { units, memo }, gathered, .. } = &mut self.draft;
         for changed in gathered.take() {
             let unit = units.get_mut(&changed.name).expect("a unit is copied before it is changed");
             memo.iter_mut().for_each(|memo| memo.before_change(unit));
@@ -132,14 +195,14 @@ impl Key for View<'_> {
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
         self.catch_up();
         self.load(name);
-        self.draft.units.get(name).filter(|unit| !unit.parts.is_empty())
+        self.draft.worked.units.get(name).filter(|unit| !unit.parts.is_empty())
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
         self.catch_up();
         let listed = self.merger.as_ref().map_or(&[][..], |merger| &merger.fetched.delta().units);
         listed.iter().filter(|unit| *unit.name >= *from).for_each(|unit| self.load(&unit.name));
-        let mut changed = self.draft.units.range(Blob::from(from)..).map(|(_, unit)| unit).peekable();
+        let mut changed = self.draft.worked.units.range(Blob::from(from)..).map(|(_, unit)| unit).peekable();
         let mut show = |unit: &Unit| if unit.parts.is_empty() { ControlFlow::Continue(()) } else { visit(unit) };
         let mut flow = ControlFlow::Continue(());
         if !self.draft.is_cleared {
@@ -168,7 +231,7 @@ impl Key for View<'_> {
     }
 
     fn clear(&mut self) {
-        (self.draft.units, self.draft.gathered, self.draft.memo, self.merger) = Default::default();
+        (self.draft.worked, self.draft.gathered, self.merger) = Default::default();
         self.draft.is_cleared = true;
     }
 
@@ -179,7 +242,7 @@ impl Key for View<'_> {
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.catch_up();
-        &mut self.draft.memo
+        &mut self.draft.worked.memo
     }
 
     fn take_room(&mut self, count: usize, bytes: usize) {
