@@ -169,6 +169,12 @@ impl Vector {
         self.0.get(actor)
     }
 
+    /// The same for actors that come in order, each at most once, at about the cost of one.
+    pub fn entries(&self) -> impl FnMut(Actor) -> u64 {
+        let mut unread = self.0.reader();
+        move |actor| unread.seek(actor)
+    }
+
     /// How many entries come before the actor's place.
     pub fn rank(&self, actor: Actor) -> usize {
         self.0.rank(actor)

@@ -255,7 +255,7 @@ pub(crate) struct Readers<'a> {
 impl Readers<'_> {
     /// The actor's entry, or 0. Actors must be sought in order, and nothing else read.
     #[inline]
-    fn seek(&mut self, actor: Actor) -> u64 {
+    pub fn seek(&mut self, actor: Actor) -> u64 {
         self.moving.seek(actor).or_else(|| self.still.seek(actor)).unwrap_or(0)
     }
 

@@ -89,10 +89,14 @@ impl Executor {
         if need.stretch_count() == 0 {
             return true;
         }
-        let mut known = self.ahead.knowledge_of(key);
-        known.join(&self.replica.latest(&span).0);
+        let (fetched, known) = (self.ahead.knowledge_of(key).least(&span), self.replica.latest(&span).0);
+        // A held request asks again and again, and mostly the first write that it lacks settles that.
+        let is_covered = known.gains(&need).all(|(_, has, needs)| {
+            let mut entry = fetched.entries();
+            needs.beyond(has).all(|dot| entry(dot.actor) >= dot.sequence)
+        });
         // A fetch may also show that the key has not changed.
         let seen = || need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
-        known.covers_all(&need) || self.ahead.poll_cover(key, &seen(), reader, waker, now).is_ready()
+        is_covered || self.ahead.poll_cover(key, &seen(), reader, waker, now).is_ready()
     }
 }
