@@ -2,7 +2,38 @@
 
 use std::time::Duration;
 
-/// Every duration of this crate. None of them decides what an answer shows.
+/// The durations of floors and steering. They only choose among homes, any of which gives a right answer.
+pub(crate) mod steering {
+    use std::time::Duration;
+
+    /// A request leaves its route's server only for a home that is expected to answer in half the time, and this much sooner.
+    pub const MARGIN: Duration = Duration::from_millis(10);
+    /// A request that has had no answer for this long, beyond two round trips, goes to a better home if it has not started.
+    pub const LATE: Duration = Duration::from_millis(50);
+    /// How long a write usually takes to reach another home.
+    pub const COPY_TIME: Duration = Duration::from_millis(100);
+    /// A home that is sent nothing is expected to be twice as quick after each of these, until one read tries it again.
+    pub const HALF_LIFE: Duration = Duration::from_millis(250);
+    /// The same for writes, which cannot be taken back once they have started, and while that read is under way.
+    pub const CAUTIOUS_HALF_LIFE: Duration = Duration::from_secs(4);
+    /// A request that may have been held for this long has its replicas asked what they have.
+    pub const HELD_LONG: Duration = Duration::from_millis(200);
+    /// A range is not steered for this long after a walk, since each turn makes `MESH CHANGES` give a page again.
+    pub const WALK_REST: Duration = Duration::from_secs(10);
+    /// A range that keeps changing folds older floors into its base.
+    pub const FLOOR_LIFE: Duration = Duration::from_secs(10);
+
+    const RISING: [Duration; 7] = [MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
+    const _: () = {
+        let mut index = 1;
+        while index < RISING.len() {
+            assert!(RISING[index - 1].as_millis() < RISING[index].as_millis(), "each is shorter than the next");
+            index += 1;
+        }
+    };
+}
+
+/// The durations that tests and settings may change. None of them decides what an answer shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// How long a reply may wait for other cells. A session whose client may soon send it again has less.

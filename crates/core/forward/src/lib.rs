@@ -1,11 +1,13 @@
 //! Forwarding: it carries requests to a replica of their keys and the answers back, and runs no command itself.
 //!
-//! A replica reports what it knew when it answered. A cell sends each map range to one replica, and while that stays
-//! the same there is nothing to check, since a replica only moves forward. When another takes over, what the clients
-//! were shown is *owed*: it goes along with the requests, and the replica holds each one until it has that much of the
-//! request's own keys. So a route is only a hint, and a wrong one costs time.
+//! A replica reports what it knew when it answered. The cell keeps that as the *floor* of the answer's keys, or as the *base* of
+//! their whole range. Each request goes with its floor and base, and any replica holds it until it has that much of the request's
+//! own keys. So the choice of a replica is only a hint, and a wrong one costs time.
 //!
-//! If no cell in reach has some of what is owed, the cell ends the sessions that may have seen it, and owes it no more.
+//! Each map range has a *server*, which gets its requests in the calm. A depot *steers* a plain request to another home that it
+//! expects to answer sooner, and takes it back from one that is late.
+//!
+//! If no cell in reach has some of what was shown, the cell ends the sessions that may have seen it, and lowers the floors.
 //!
 //! A read also waits for the [`Causes`] of what its cell's clients were handed.
 //!

@@ -12,7 +12,8 @@ fn depots_that_are_short_of_processors_leave_no_trouble_behind() {
     let figures = SMALL.run(|_, _| ());
     let [short, sound] = figures.busy_percents;
     assert!(short > sound && figures.short.percentile(99) > figures.calm.percentile(99), "none is short:\n{figures}");
-    assert_eq!(figures.calm.refused(), 0, "{figures}");
+    assert_eq!(figures.calm.refused() + figures.short.refused(), 0, "{figures}");
+    assert!(figures.short.percentile(99) < Duration::from_millis(200), "{figures}");
     assert!(figures.outlasting < Duration::from_secs(1), "{figures}");
     assert!(figures.after.percentile(50) < Duration::from_millis(10), "{figures}");
 }

@@ -10,7 +10,9 @@ const SEEDS: u64 = 150;
 /// Each planted bug shows in about one seed of a hundred, or in more.
 const SEEDS_MAX: u64 = 2000;
 
-const PROBES: [&str; 8] = [
+const PROBES: [&str; 10] = [
+    "session: a late request is taken back",
+    "session: a request is steered to another home",
     "session: a forwarded write is uncertain",
     "session: a home is back with writes that were out of reach",
     "session: a home is slow",

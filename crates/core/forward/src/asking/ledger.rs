@@ -2,12 +2,10 @@
 //!
 //! Both forget by rounding up. A session may then be ended that saw nothing lost, but never the other way round.
 
-use std::cell::Ref;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Vector};
 use cellmesh_map::Stretch;
-use cellmesh_replica::Lsn;
 
 use super::place::Place;
 use super::tally::{Report, Tally};
@@ -85,34 +83,6 @@ impl Reports {
         {
             self.older.add(&oldest);
         }
-    }
-
-    /// The join of those before some stamp, and that stamp.
-    pub fn older(&self) -> (Stamp, Ref<'_, Knowledge>) {
-        (self.recent.front().map_or(0, |(stamp, _)| *stamp), self.older.get())
-    }
-
-    /// What they say of a stretch, in order. The older ones come first, as one.
-    pub fn over(&self, stretch: Stretch) -> impl Iterator<Item = (Stamp, Knowledge)> {
-        let recent = self.recent.iter().filter_map(move |(stamp, report)| match report {
-            Report::Rise(other, ..) if other.end < stretch.start || stretch.end < other.start => None,
-            _ => Some((*stamp, report.to_knowledge().within(&stretch.span()))).filter(|(_, part)| !part.is_empty()),
-        });
-        [(0, self.older.get().within(&stretch.span()))].into_iter().chain(recent)
-    }
-
-    /// For each range that has been told whole since this stamp: when, and up to which place in the peer's log. Both rise.
-    pub fn dates(&self, since: Stamp) -> BTreeMap<Stretch, Vec<(Stamp, Lsn)>> {
-        let mut all = BTreeMap::<_, Vec<(Stamp, Lsn)>>::new();
-        for (stamp, report) in self.recent.iter().filter(|(stamp, _)| *stamp >= since) {
-            if let Report::Rise(range, _, lsn) = report
-                && let dates = all.entry(*range).or_default()
-                && dates.last().is_none_or(|(_, last)| last < lsn)
-            {
-                dates.push((*stamp, *lsn));
-            }
-        }
-        all
     }
 
     /// Forgets what is lost, and returns the stamp from which on answers may have shown it.

@@ -1,26 +1,29 @@
 //! One link as the router sees it: what is outstanding on it, what it has been told, and what it has shown.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Position, Span, Tier};
+use cellmesh_crdt::{Border, CellId, Knowledge, Position, Tier};
 use cellmesh_map::Stretch;
+use cellmesh_replica::Lsn;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
 
-use super::exposure::Exposure;
 use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
 use super::ledger::Stamp;
+use super::pace::{Pace, Watched};
 use super::peers::PeerIndex;
 use super::place::Place;
-use super::session::Request;
+use super::session::{Course, Request};
 use super::soundings::Sounding;
 use super::standing::Health;
-use super::tally::Tally;
+use super::tally::{Report, Tally};
+use crate::config::steering::LATE;
 use crate::wire::{self, FlightId, Item, Order};
 use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
 
@@ -29,6 +32,9 @@ pub(super) const OWN_LINK: u64 = u64::MAX;
 
 /// A link with nothing outstanding keeps room for this many asks.
 const IDLE_ASKS_MAX: usize = 8192;
+
+/// Far more than a cell has ranges. Those of earlier maps are forgotten then.
+const DATES_MAX: usize = 4096;
 
 /// A replica starts no request until all of its message has come, and the replies of a long pipeline must keep coming.
 const MESSAGE_BYTES_ENOUGH: usize = 16 << 10;
@@ -51,7 +57,10 @@ pub(super) struct LinkForwarder<W> {
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
     pub shown: Tally,
-    pub exposure: Exposure,
+    /// The stamp of its last report.
+    pub last_report: Stamp,
+    /// For each range that has been told whole, up to which place in the peer's log.
+    dates: HashMap<Stretch, Lsn, foldhash::fast::FixedState>,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
     pub health: Health,
@@ -60,6 +69,9 @@ pub(super) struct LinkForwarder<W> {
     pub greeting_time: Duration,
     pub leases: Leases,
     pub soundings: BTreeMap<Stretch, Sounding>,
+    pub pace: Pace,
+    /// The keys that steerable writes are under way to, and how many.
+    writes: HashMap<Position, usize, foldhash::fast::FixedState>,
     streams: [Stream; STREAMS],
     /// The messages that have ended, and those that also have their lease.
     ended: Vec<Draft>,
@@ -104,11 +116,32 @@ pub(super) enum Sent<W> {
     Sounding(Stretch, u64),
 }
 
+impl<W> LinkForwarder<W> {
+    /// Notes that the peer's answers from now on may show this.
+    #[inline]
+    pub fn add_report(&mut self, report: &Report, stamp: Stamp) {
+        self.shown.add(report);
+        self.last_report = stamp;
+        if let Report::Rise(range, _, lsn) = report {
+            if self.dates.len() > DATES_MAX {
+                self.dates.clear();
+            }
+            self.dates.entry(*range).and_modify(|date| *date = (*lsn).max(*date)).or_insert(*lsn);
+        }
+    }
+
+    #[inline]
+    pub fn date_of(&self, range: Stretch) -> Option<Lsn> {
+        self.dates.get(&range).copied()
+    }
+}
+
 impl<W: Work> LinkForwarder<W> {
-    pub fn new(facts: LinkFacts, first_stamp: Stamp) -> Self {
+    pub fn new(facts: LinkFacts) -> Self {
         let (shown, request_bytes_max, leases, streams, ended, sealed, sent) = Default::default();
         Self {
-            exposure: if facts.id == OWN_LINK { Exposure::default() } else { Exposure::nothing(first_stamp) },
+            last_report: 0,
+            dates: HashMap::default(),
             facts,
             shown,
             soundings: BTreeMap::new(),
@@ -117,6 +150,8 @@ impl<W: Work> LinkForwarder<W> {
             up_at: Duration::ZERO,
             greeting_time: Duration::ZERO,
             leases,
+            pace: Pace::default(),
+            writes: HashMap::default(),
             streams,
             sealed,
             ended,
@@ -125,11 +160,6 @@ impl<W: Work> LinkForwarder<W> {
             abandoned_count: 0,
             quiet_since: None,
         }
-    }
-
-    /// All that clients may have seen of a span at the peer.
-    pub fn seen(&self, span: &Span) -> Knowledge {
-        self.exposure.within(&self.shown.get(), span)
     }
 
     /// Whether a write can be given a lease.
@@ -198,7 +228,7 @@ impl<W: Work> LinkForwarder<W> {
             expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             patience_ms: u16::try_from(patience.as_millis()).unwrap_or(u16::MAX),
-            is_free: request.is_free,
+            is_free: request.course == Course::StaysHere,
             is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
@@ -212,6 +242,12 @@ impl<W: Work> LinkForwarder<W> {
             self.ended.push(take(draft));
         }
         request.stream = stream;
+        if request.is_watched {
+            self.pace.watch(Watched { sent_at: now, number: self.sent.vacant_key(), order: request.order });
+        }
+        if request.is_steerable && request.job.is_write {
+            request.job.positions.iter().for_each(|position| *self.writes.entry(*position).or_default() += 1);
+        }
         self.sent.insert(Sent::Request(request));
     }
 
@@ -234,15 +270,6 @@ impl<W: Work> LinkForwarder<W> {
             0 => self.streams[stream].needs.remove(span),
             _ => self.streams[stream].needs.insert(span, edition),
         }
-    }
-
-    /// Lets the requests that pass this test run without the need.
-    pub fn free(&mut self, is_free: impl Fn(&Request<W>) -> bool) {
-        let freed = Vec::from_iter(self.sent.iter_mut().filter_map(|(number, sent)| {
-            let Sent::Request(request) = sent else { return None };
-            (!request.is_free && is_free(request)).then(|| request.is_free = true).map(|()| (request.stream, number))
-        }));
-        freed.into_iter().for_each(|(stream, number)| self.push(stream, &Order::Free(number as u64)));
     }
 
     pub fn withdraw(&mut self, stream: usize, flight: FlightId) {
@@ -317,8 +344,12 @@ impl<W: Work> LinkForwarder<W> {
     pub fn take(&mut self, number: u64, now: Duration) -> Option<Sent<W>> {
         let sent = self.sent.try_remove(usize::try_from(number).ok()?)?;
         self.abandoned_count -= usize::from(matches!(sent, Sent::Abandoned(..)));
+        if self.abandoned_count == 0 {
+            self.pace.catch_up(now);
+        }
         if let Sent::Request(request) = &sent {
             self.leases.note_answer(request.lease, request.job.is_write, now);
+            self.note_ended(request, now);
         }
         if self.sent.is_empty() {
             self.leases.note_idle();
@@ -327,6 +358,42 @@ impl<W: Work> LinkForwarder<W> {
             self.sent = Slab::new();
         }
         Some(sent)
+    }
+
+    /// A request has been answered or given up.
+    #[inline]
+    fn note_ended(&mut self, request: &Request<W>, now: Duration) {
+        if request.is_steerable {
+            self.pace.add(now.saturating_sub(request.sent_at), now);
+        }
+        for position in request.job.positions.iter().filter(|_| request.is_steerable && request.job.is_write) {
+            match self.writes.entry(*position) {
+                Entry::Occupied(mut entry) if *entry.get() > 1 => *entry.get_mut() -= 1,
+                Entry::Occupied(entry) => _ = entry.remove(),
+                Entry::Vacant(_) => unreachable!("a write under way is counted"),
+            }
+        }
+        self.pace.forget_ended(|watched| find(&self.sent, watched).is_some());
+    }
+
+    #[inline]
+    pub fn is_writing_at(&self, position: Position) -> bool {
+        self.writes.contains_key(&position)
+    }
+
+    /// After how long an answer is late.
+    #[inline]
+    pub fn lateness(&self) -> Duration {
+        LATE + self.facts.round_trip * 2
+    }
+
+    /// When the oldest of the watched requests is late.
+    pub fn late_at(&self) -> Option<Duration> {
+        self.pace.oldest_sent_at().map(|at| at + self.lateness())
+    }
+
+    pub fn late_requests(&self, now: Duration) -> impl Iterator<Item = &Request<W>> {
+        self.pace.sent_before(now.saturating_sub(self.lateness())).filter_map(|watched| find(&self.sent, watched))
     }
 
     /// The requests that wait for an answer, in no order.
@@ -366,6 +433,16 @@ impl<W: Work> LinkForwarder<W> {
             }
             Some(request)
         });
-        requests.sorted_unstable_by_key(|request| request.order).collect()
+        let requests = Vec::from_iter(requests.sorted_unstable_by_key(|request| request.order));
+        requests.iter().for_each(|request| self.note_ended(request, now));
+        requests.iter().filter(|it| it.is_steerable).for_each(|request| self.pace.give_up(request.sent_at));
+        requests
     }
+}
+
+/// A number is used again, and a request may be sent again.
+#[inline]
+fn find<'a, W>(sent: &'a Slab<Sent<W>>, watched: &Watched) -> Option<&'a Request<W>> {
+    let Sent::Request(request) = sent.get(watched.number)? else { return None };
+    Some(request).filter(|it| (it.order, it.sent_at) == (watched.order, watched.sent_at))
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Span, Tier};
 use cellmesh_map::Stretch;
-use cellmesh_replica::{Lsn, Refusal};
+use cellmesh_replica::Refusal;
 
 use super::Census;
-use super::exposure::Usage;
 use super::fences::{DoubtId, Fences};
 use super::lease;
 use super::ledger::{Reports, Stamp};
 use super::link::{LinkForwarder, OWN_LINK, Sent};
+use super::pace::SecondTries;
 use super::place::Place;
 use super::session::Request;
 use super::silence::{FalseAlarms, Silence, Stage};
@@ -70,6 +70,9 @@ pub(super) struct Destinations<W> {
     pub stamp: Stamp,
     pub fences: Fences,
     pub false_alarms: FalseAlarms,
+    pub second_tries: SecondTries,
+    /// When a request that is under way may next be late.
+    pub looks_for_late_at: Option<Duration>,
     pub targets: Targets,
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
@@ -111,6 +114,8 @@ impl<W: Work> Destinations<W> {
             stamp,
             fences,
             false_alarms: FalseAlarms::default(),
+            second_tries: SecondTries::default(),
+            looks_for_late_at: None,
             targets,
             list,
             indexes,
@@ -123,7 +128,7 @@ impl<W: Work> Destinations<W> {
         };
         peers.index_of(&cell);
         peers[HERE].link =
-            Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }, 0));
+            Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
         peers
     }
 
@@ -214,6 +219,16 @@ impl<W: Work> Destinations<W> {
         self.list.iter_mut().enumerate().filter_map(|(index, peer)| Some((index, peer.link.as_mut()?)))
     }
 
+    /// The other cells whose links are in use.
+    pub fn linked(&self) -> Vec<PeerIndex> {
+        (HERE + 1..self.list.len()).filter(|peer| self.is_linked(*peer)).collect()
+    }
+
+    #[inline]
+    pub fn look_for_late_by(&mut self, time: Duration) {
+        self.looks_for_late_at = Some(self.looks_for_late_at.map_or(time, |at| at.min(time)));
+    }
+
     /// The link while it is up, in use or not.
     #[inline]
     pub fn any_link(&mut self, peer: PeerIndex) -> Option<&mut LinkForwarder<W>> {
@@ -264,34 +279,22 @@ impl<W: Work> Destinations<W> {
         });
     }
 
-    /// Notes that clients may have seen all of this at the peer.
+    /// Notes that the peer has this, and that clients may come to see it there.
     pub fn record(&mut self, peer: PeerIndex, seen: Knowledge) {
-        self.any_link(peer).into_iter().for_each(|link| link.exposure.add(&seen));
         self.record_report(peer, Report::Pieces(seen));
     }
 
-    /// Notes that clients may have seen, at these positions, all that the peer has reported of its log up to `as_of`.
-    #[inline]
-    pub fn note_used(&mut self, peer: PeerIndex, positions: &[Place], as_of: Option<Lsn>) {
-        let Remote { link, silent_link, reports, .. } = &mut self.list[peer];
-        link.iter_mut()
-            .chain(silent_link)
-            .for_each(|link| link.exposure.add_positions(positions, (self.stamp, as_of), reports));
-    }
-
-    /// All that clients may have seen of a span over the peer's link, and what narrows that down.
-    pub fn seen(&self, peer: PeerIndex, span: &Span) -> (Knowledge, Option<Usage>) {
-        let Remote { link, silent_link, reports, .. } = &self[peer];
-        let Some(link) = link.as_ref().or(silent_link.as_ref()) else { return Default::default() };
-        let seen = link.seen(span);
-        let usage = link.exposure.usage(&seen, span, reports);
-        (seen, usage)
+    /// All that the peer has reported of a span on its present link.
+    pub fn reported(&self, peer: PeerIndex, span: &Span) -> Knowledge {
+        let link = self[peer].link.as_ref().or(self[peer].silent_link.as_ref());
+        link.map(|link| link.shown.get().within(span)).unwrap_or_default()
     }
 
     /// Notes that the peer's answers from now on may show this.
     pub fn record_report(&mut self, peer: PeerIndex, report: Report) {
-        self.any_link(peer).into_iter().for_each(|link| link.shown.add(&report));
         self.stamp += 1;
+        let stamp = self.stamp;
+        self.any_link(peer).into_iter().for_each(|link| link.add_report(&report, stamp));
         self.list[peer].reports.push(self.stamp, report);
     }
 
@@ -340,7 +343,6 @@ impl<W: Work> Destinations<W> {
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
                 if id != OWN_LINK {
-                    link.exposure.renew(|| link.shown.get().clone(), now);
                     link.health.tell(self.condition).inspect(|item| link.notify(item));
                 }
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);

@@ -8,25 +8,46 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Position, probe};
+use cellmesh_crdt::{Knowledge, Position, probe};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
-use super::held::{Sides, names_its_keys};
 use super::lease::Lease;
 use super::ledger::{LostPart, Stamp};
 use super::link::{LinkForwarder, Sent};
+use super::order::Sides;
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use super::standing::Standing;
+use crate::config::steering::WALK_REST;
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
-use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
+use crate::{Cause, Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
 /// A session remembers when it was last answered in each of this many parts of the ring.
 const SECTOR_BITS: u32 = 6;
+
+/// Why a request goes to its replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Course {
+    /// That is the server of its routes.
+    Usual,
+    /// Only that one will do: its leader, its standby, or the one that has all its ranges.
+    Detour,
+    /// That home is [expected](super::steering) to answer sooner.
+    Steered,
+    /// It is this cell, which [lags](super::held) but lacks nothing of these keys.
+    StaysHere,
+}
+
+impl Course {
+    /// Whether the replica was chosen by what it has of the request's keys.
+    pub fn is_for_its_keys(self) -> bool {
+        matches!(self, Self::Steered | Self::StaysHere)
+    }
+}
 
 /// A job of one session.
 pub(super) struct Request<W> {
@@ -43,15 +64,14 @@ pub(super) struct Request<W> {
     pub is_overdue: bool,
     /// Whether it is a client's own program, and its link has ended. It may have killed that replica, and must not kill the next.
     pub is_suspect: bool,
-    /// Whether it was sent to the server of its routes.
-    pub is_usual: bool,
-    /// Whether its replica has been told that it needs nothing.
-    pub is_free: bool,
-    /// Whether it waits for what is owed, if it is not free.
-    pub minds_debt: bool,
-    /// Whether it [stays here](super::held) though its routes have another server, and whether it counts in its flight's sides.
-    pub stays_here: bool,
-    pub has_side: bool,
+    /// Why it went where it did.
+    pub course: Course,
+    /// Whether it may have to wait there for what was shown of its keys, and whether it carries a floor for that.
+    pub may_be_held: bool,
+    pub has_floor: bool,
+    /// Whether any home would have done, and whether the router looks after it if its answer is late.
+    pub is_steerable: bool,
+    pub is_watched: bool,
     /// Whether it is to go to its standby once this cell's own replica has sent it back.
     pub wants_standby: bool,
     /// Once it has left: its stream, the lease of its message, and how much longer a write has.
@@ -87,23 +107,26 @@ impl<W: Work> Request<W> {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum FlightState {
+    /// Further requests may join it.
+    #[default]
+    Open,
+    /// Some of it has come back or may, so nothing follows until all of it has landed.
+    Closed,
+}
+
 /// The requests that a session has sent since it last had none unanswered.
 #[derive(Default)]
 struct Flight {
     id: u32,
     stream: usize,
-    /// A number drawn when all of it was last at the servers of its routes.
-    since: u64,
-    /// One that was drawn when it began. Its sides are complete for the routes that lagged by then.
-    began: u64,
-    sides: Sides,
     unanswered_count: usize,
     peers: SmallVec<[PeerIndex; 16]>,
     has_detour: bool,
-    has_walk: bool,
-    /// Whether some of it may come back, so that nothing may follow it.
-    is_closed: bool,
-    is_withdrawn: bool,
+    state: FlightState,
+    /// The replicas that have been told to send it back.
+    withdrawn_from: SmallVec<[PeerIndex; 2]>,
 }
 
 pub(super) struct Session<W> {
@@ -127,6 +150,7 @@ pub(super) struct Session<W> {
     pub has_asked_by_name: bool,
     pub written_here: Sectors,
     flight: Flight,
+    sides: Sides,
     last_flight_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
@@ -181,6 +205,7 @@ impl<W: Work> Session<W> {
             has_asked_by_name,
             written_here: Sectors::default(),
             flight,
+            sides: Sides::default(),
             last_flight_id: 0,
             is_turned_back,
             stamps: Box::new([Stamps::default(); _]),
@@ -223,27 +248,33 @@ impl<W: Work> Session<W> {
         routes.cover(&mut request.job);
         let indexes = routes.of(&request.job.positions);
         let way = routes.way(&request.job.positions, &indexes, peers, now);
-        let lags_since = indexes.iter().filter_map(|it| routes.list[*it].lags_since).max();
         let standby = request.wants_standby.then(|| routes.standby_for(&request.job, peers, now)).flatten();
-        request.stays_here = false;
-        let (peer, is_usual) = match routes.way_to_leader(
-            (&mut request, self.answered_at, self.wait_max(peers)),
-            (way, &indexes),
-            peers,
-            now,
-        ) {
-            Way::Usual(HERE) => standby.map_or((HERE, true), |peer| (peer, false)),
-            Way::Usual(peer)
-                if lags_since.is_some()
-                    && !self.flight.sides.could_overtake(&request.job, HERE)
-                    && routes.can_stay(&request.job, peer, peers, now) =>
+        let reach = routes.reach_of(&request.job, &indexes);
+        request.is_steerable = matches!(indexes[..], [index] if routes.list[index].may_steer(&request.job, peers, now));
+        let way = match way {
+            Way::Usual(server) if request.is_steerable => {
+                routes.list[indexes[0]].steer((&request.job, request.may_wait), (server, &self.sides), peers, now)
+            }
+            way => routes.way_to_leader(
+                (&mut request, self.answered_at, self.wait_max(peers)),
+                (way, &indexes),
+                peers,
+                now,
+            ),
+        };
+        let (peer, course) = match way {
+            Way::Usual(HERE) => standby.map_or((HERE, Course::Usual), |peer| (peer, Course::Detour)),
+            Way::Usual(_)
+                if indexes.iter().any(|index| routes.list[*index].lags)
+                    && !self.sides.could_overtake(&request.job, &reach, HERE)
+                    && routes.can_stay(&request.job, peers, now) =>
             {
                 probe!("session: a home that lags runs a request itself");
-                request.stays_here = true;
-                (HERE, false)
+                (HERE, Course::StaysHere)
             }
-            Way::Usual(peer) => (peer, true),
-            Way::Detour(peer) => (peer, false),
+            Way::Usual(peer) => (peer, Course::Usual),
+            Way::Steered(peer) => (peer, Course::Steered),
+            Way::Detour(peer) => (peer, Course::Detour),
             Way::Awaited(_) if request.may_wait => return Some(request),
             Way::Awaited(failure) | Way::None(failure) => {
                 self.fail(&request, failure);
@@ -312,26 +343,25 @@ impl<W: Work> Session<W> {
                 return None;
             }
         }
-        let Some(causes) = peers.causes_for(&request, peer, routes, now) else { return Some(request) };
+        let Some(mut causes) = peers.causes_for(&request, peer, routes, now) else { return Some(request) };
         let stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
             let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
-            let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
-            let began = peers.next_number();
-            self.flight = Flight { id: self.next_flight_id(), stream, since: began, began, ..Flight::default() };
+            let stream =
+                stream.unwrap_or(if self.flight.state == FlightState::Closed { self.flight.stream } else { turn });
+            assert!(self.sides.is_empty(), "a session with nothing under way has no side");
+            self.flight = Flight { id: self.next_flight_id(), stream, ..Flight::default() };
         } else {
-            let has_turned = || indexes.iter().any(|index| routes.list[*index].left_at >= self.flight.since);
-            let is_beside = request.stays_here && lags_since < Some(self.flight.began) && !self.flight.has_walk;
-            let mut keeps_order = (is_usual || is_beside) && !self.flight.has_detour && !self.flight.is_closed;
-            if keeps_order && has_turned() {
-                keeps_order = !self.has_strays(routes, peers);
-                keeps_order.then(|| self.flight.since = peers.next_number());
-            }
             let flight = &self.flight;
-            keeps_order &= !flight.sides.could_overtake(&request.job, peer);
-            keeps_order |= flight.peers[..] == [peer] || planted::on(Bug::OvertakenRequest);
-            if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
+            let is_beside = course != Course::Detour && !flight.has_detour;
+            let keeps_order = (is_beside && !self.sides.could_overtake(&request.job, &reach, peer))
+                || flight.peers[..] == [peer]
+                || planted::on(Bug::OvertakenRequest);
+            if flight.state == FlightState::Closed
+                || !keeps_order
+                || stream.is_some_and(|stream| stream != flight.stream)
+            {
                 return Some(request);
             }
             // A long pipeline leaves as its answers come, so that no lease has to be long.
@@ -347,17 +377,25 @@ impl<W: Work> Session<W> {
         if !flight.peers.contains(&peer) {
             flight.peers.push(peer);
         }
-        request.has_side = lags_since.is_some() && names_its_keys(&request.job);
-        request.has_side.then(|| flight.sides.add(&request.job.positions, peer));
-        flight.has_walk |= request.job.work.is_walk();
-        if !is_usual && !request.stays_here {
+        self.sides.add(&request, &reach, peer);
+        if course == Course::Detour {
             probe!("session: a request takes a detour");
             flight.has_detour = true;
+        }
+        if course == Course::Steered {
+            probe!("session: a request is steered to another home");
+            peers.census.turns.lock().note(routes.list[indexes[0]].stretch);
+        }
+        if request.job.work.is_walk() {
+            indexes.iter().for_each(|index| routes.list[*index].unsteered_until = now + WALK_REST);
+        }
+        if request.is_steerable && !request.job.is_write {
+            peers.second_tries.earn();
         }
         // It may come back for keys that later requests use.
         flight.has_detour |= request.job.work.further_reach().is_some();
         flight.unanswered_count += 1;
-        request.is_usual = is_usual;
+        request.course = course;
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
@@ -370,25 +408,29 @@ impl<W: Work> Session<W> {
         };
         let is_spared = is_spared
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
-        for &index in indexes.iter().filter(|_| peer != HERE) {
-            (!routes.list[index].kept.is_empty()).then(|| routes.owe_kept(index, &request.job, peers, now));
+        let (mut floor, mut lacks_base) = (Knowledge::default(), false);
+        if course != Course::StaysHere {
+            indexes.iter().for_each(|index| lacks_base |= routes.tell_base(*index, (peer, flight.stream), peers, now));
+            floor = routes.floor_lacked(&request.job, &indexes, peers[peer].link.as_ref().expect("a way has a link"));
         }
-        request.minds_debt = !is_spared;
-        request.is_free = request.stays_here
-            || (indexes.iter().any(|it| routes.list[*it].debt.has_usage()) && routes.is_free(&request.job, peer));
-        if !request.is_free {
-            indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
-            request.may_wait &=
-                now >= self.shared_until || !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
+        request.has_floor = !floor.is_empty();
+        request.may_be_held = request.has_floor || (lacks_base && !is_spared);
+        if request.may_be_held && now < self.shared_until {
+            request.may_wait &= !indexes.iter().any(|it| routes.list[*it].is_stranded(peers));
         }
         peers.want(peer, now);
         let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         let passed_ms = peers.fences.passed_ms;
+        // A floor is a cause that is expected for longer than any request waits.
+        causes.extend(request.has_floor.then_some(Cause { writes: floor, expected_ms: u16::MAX }));
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.tell_causes(flight.stream, causes);
         request.sent_at = now;
+        request.is_watched = request.is_steerable || (request.may_be_held && peer != HERE);
+        let late_at = request.is_watched.then(|| now + link.lateness());
         link.send(request, (flight.stream, flight.id), is_spared, user, now);
+        late_at.into_iter().for_each(|at| peers.look_for_late_by(at));
         None
     }
 
@@ -401,18 +443,6 @@ impl<W: Work> Session<W> {
     #[inline]
     fn wait_max(&self, peers: &Destinations<W>) -> Duration {
         self.mailbox.wait_max().unwrap_or(peers.config.wait_max)
-    }
-
-    /// Whether one of its requests is under way at a replica that is no longer the server of its keys.
-    #[cold]
-    fn has_strays(&self, routes: &Routes, peers: &mut Destinations<W>) -> bool {
-        self.flight.peers.iter().any(|&peer| {
-            let requests = peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
-            let is_elsewhere = |at: &Position| routes.list[routes.at(*at)].server != Some(peer);
-            let mut own = requests.filter(|it| it.session == self.id && !it.is_question());
-            // A walk names only its first position.
-            own.any(|it| it.job.work.is_walk() || it.job.positions.iter().any(is_elsewhere))
-        })
     }
 
     /// Sends a request for a named cell. Returns it if that cell is being dialed.
@@ -457,7 +487,7 @@ impl<W: Work> Session<W> {
         if self.flight.unanswered_count > 0 {
             let abandoned = self.flight.peers.iter().map(|peer| peers.abandon(*peer, is_its, now).len());
             self.flight.unanswered_count -= abandoned.sum::<usize>();
-            self.flight.sides = Sides::default();
+            self.sides = Sides::default();
         }
     }
 
@@ -474,31 +504,32 @@ impl<W: Work> Session<W> {
 
     /// Has the replicas send back what they have not run.
     pub fn withdraw(&mut self, peers: &mut Destinations<W>) {
-        let flight = &mut self.flight;
-        if flight.unanswered_count > 0 {
-            (flight.is_closed, flight.is_withdrawn) = (true, true);
-            for peer in &flight.peers {
-                peers.any_link(*peer).into_iter().for_each(|link| link.withdraw(flight.stream, (self.id, flight.id)));
-            }
-        }
+        self.flight.peers.clone().into_iter().for_each(|peer| self.withdraw_from(peer, peers));
     }
 
-    /// The same, unless they have been told.
-    pub fn withdraw_once(&mut self, peers: &mut Destinations<W>) {
-        (!self.flight.is_withdrawn).then(|| self.withdraw(peers));
+    /// The same for one. A closed flight gets no further request, so once is enough.
+    pub fn withdraw_from(&mut self, peer: PeerIndex, peers: &mut Destinations<W>) {
+        let flight = &mut self.flight;
+        if flight.unanswered_count > 0 && !flight.withdrawn_from.contains(&peer) {
+            flight.state = FlightState::Closed;
+            flight.withdrawn_from.push(peer);
+            peers.any_link(peer).into_iter().for_each(|link| link.withdraw(flight.stream, (self.id, flight.id)));
+        }
     }
 
     /// Counts a request as no longer in flight.
     #[inline]
     pub fn land(&mut self, request: &Request<W>) -> &mut Self {
-        self.flight.unanswered_count -= usize::from(!request.is_question());
-        request.has_side.then(|| self.flight.sides.remove(&request.job.positions));
+        if !request.is_question() {
+            self.flight.unanswered_count -= 1;
+            self.sides.remove(request);
+        }
         self
     }
 
     /// Queues a request that did not run, in its old place.
     pub fn put_back(&mut self, mut request: Request<W>) {
-        (self.flight.is_closed, request.has_come_back) = (true, true);
+        (self.flight.state, request.has_come_back) = (FlightState::Closed, true);
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
     }
 

@@ -218,7 +218,9 @@ fn a_quiet_home_is_left_at_once_and_the_writes_that_it_has_are_still_waited_for(
     assert_eq!([reader, writer, later].map(|client| world.take(client)), ["1", "", "1"]);
     assert_eq!(world.receive(writer, 1), "1");
     lull(&world, depot, server, Lull::None);
-    assert_eq!(world.run(reader, "GET {t}sent; GET {t}last"), "-BEHIND; -BEHIND", "neither home has all");
+    assert_eq!(world.run(reader, "GET {t}sent; GET {t}last"), "1; 1", "each key is read at the home that has it");
+    assert_eq!(world.run(reader, "GET {t}new"), "1");
+    assert_eq!(world.run(reader, "MGET {t}sent {t}new"), "-BEHIND", "neither home has both");
     let other = world.homes("{t}").into_iter().find(|home| *home != server).unwrap();
     world.replicate(server, other);
     assert_eq!(world.run(reader, "GET {t}sent; GET {t}last; GET {t}new"), "1; 1; 1");

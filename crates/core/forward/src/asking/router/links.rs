@@ -9,7 +9,7 @@ use cellmesh_crdt::{CellId, Now, probe};
 use super::Router;
 use crate::asking::link::{LinkForwarder, Sent};
 use crate::asking::peers::{HERE, PeerIndex};
-use crate::asking::session::Request;
+use crate::asking::session::{Course, Request};
 use crate::asking::silence::{Silence, Stage};
 use crate::asking::standing::{Parting, Standing};
 use crate::wire::{Condition, Item};
@@ -29,7 +29,7 @@ impl<W: Work> Router<W> {
         facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
         self.handle_link_down(&facts.peer, now);
         let peer = self.peers.index_of(&facts.peer);
-        let mut link = LinkForwarder::new(facts, self.peers.stamp + 1);
+        let mut link = LinkForwarder::new(facts);
         link.up_at = now.uptime;
         self.start_using(peer, link, now.uptime);
     }
@@ -101,7 +101,7 @@ impl<W: Work> Router<W> {
         } else if silence.is_due_to_leave(&self.peers.false_alarms, now) {
             self.peers[peer].silence = at(Stage::Quiet);
             let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
-            let positions = requests.filter(|it| it.is_usual).flat_map(|it| it.job.positions.clone());
+            let positions = requests.filter(|it| it.course == Course::Usual).flat_map(|it| it.job.positions.clone());
             for index in BTreeSet::from_iter(positions.map(|at| self.routes.at(at))) {
                 self.routes.leave_quiet(index, &mut self.peers, now);
             }
@@ -186,6 +186,8 @@ impl<W: Work> Router<W> {
                 if was_in_use {
                     self.routes.check(index, &self.peers, now);
                 }
+            } else if route.server.is_some() && route.debt.sources.contains(&peer) {
+                self.routes.reckon(index, &mut self.peers, now);
             }
         }
         let remote = &mut self.peers[peer];
@@ -284,7 +286,7 @@ impl<W: Work> Router<W> {
             let (writers, routes) = (self.writers_at(peer), &self.routes);
             let has_moved = |request: &Request<W>| {
                 let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server.is_some_and(|server| server != peer);
-                request.is_usual && !request.is_question() && request.job.positions.iter().any(is_elsewhere)
+                request.course == Course::Usual && request.job.positions.iter().any(is_elsewhere)
             };
             let link = self.peers[peer].link.iter_mut();
             let moved = link.flat_map(LinkForwarder::requests).filter(|it| has_moved(it)).map(|it| it.session);
@@ -319,7 +321,7 @@ impl<W: Work> Router<W> {
     }
 
     /// Ends the writes among these requests, whose answers are no longer expected, and has the reads sent again.
-    fn retry_or_fail(&mut self, unanswered: Vec<Request<W>>) {
+    pub(super) fn retry_or_fail(&mut self, unanswered: Vec<Request<W>>) {
         let mut later_writes = BTreeMap::<SessionId, Vec<Request<W>>>::new();
         for request in unanswered.into_iter().rev() {
             let Some(session) = self.sessions.land(&request) else { continue };

@@ -1,5 +1,6 @@
 //! Gives each request an outcome: it passes events on to the routes and the sessions, and their requests to the links.
 
+mod late;
 mod links;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,6 @@ use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Span, Vector, probe};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
-use smallvec::SmallVec;
 
 use super::Census;
 use super::ledger::{Loss, LostPart, Writes};
@@ -21,7 +21,7 @@ use super::peers::{Destinations, HERE, PeerIndex};
 use super::place::Place;
 use super::route::Own;
 use super::routes::{Routes, around};
-use super::session::Request;
+use super::session::{Course, Request};
 use super::sessions::{Delivery, Sessions};
 use super::silence::Stage;
 use super::tally::Report;
@@ -102,7 +102,7 @@ impl<W: Work> Router<W> {
     }
 
     pub fn shown(&self, span: &Span) -> Knowledge {
-        let shown = Vec::from_iter(self.routes.over(span).map(|index| self.routes.list[index].shown(&self.peers)));
+        let shown = Vec::from_iter(self.routes.over(span).map(|index| self.routes.list[index].shown()));
         Knowledge::joined(&shown).within(span)
     }
 
@@ -120,6 +120,10 @@ impl<W: Work> Router<W> {
             if self.routes.list[index].server != Some(source) {
                 self.routes.inherit(index, source, announced, &mut self.peers, now.uptime);
                 self.has_news = true;
+            }
+            let route = &mut self.routes.list[index];
+            if route.server == Some(source) {
+                route.floors.raise_base(&announced.within(&route.stretch.span()), self.peers.next_number());
             }
         }
     }
@@ -176,11 +180,10 @@ impl<W: Work> Router<W> {
                 Item::Answer(number, answer) => match (link.take(number, now.uptime), answer) {
                     (Some(Sent::Request(mut request)), answer) => {
                         self.routes.cover(&mut request.job);
-                        request.job.work.is_walk().then(|| link.exposure.add_all());
                         match answer {
                             Answer::Done { dot: None, .. } if planted::on(Bug::ForgottenRead) => {}
-                            Answer::Done { as_of, .. } => self.peers.note_used(peer, &request.job.places(), as_of),
-                            Answer::Failed(_) => self.peers.note_used(peer, &request.job.places(), None),
+                            Answer::Done { as_of, .. } => self.note_shown(peer, &request, as_of, now.uptime),
+                            Answer::Failed(_) => self.note_shown(peer, &request, None, now.uptime),
                             // One that was sent back has shown nothing.
                             _ => {}
                         }
@@ -205,7 +208,9 @@ impl<W: Work> Router<W> {
                     (Some(Sent::Abandoned(_, true)), Answer::Done { dot: Some(_), .. }) => Ok(()),
                     (Some(Sent::Abandoned(places, _)), answer) => {
                         let ask = (link.facts.id, number);
-                        places.contains(&None).then(|| link.exposure.add_all());
+                        if places.contains(&None) {
+                            self.note_all_shown(peer, now.uptime);
+                        }
                         self.peers.fences.lift(&places, ask);
                         self.has_news |= !places.is_empty();
                         if matches!(answer, Answer::Done { dot: Some(_), .. }) {
@@ -235,7 +240,6 @@ impl<W: Work> Router<W> {
                 },
             };
         }
-        self.owe_stray_answers(peer, answered, now.uptime);
         self.peers[peer].link.iter_mut().for_each(|link| link.note_answers(now.uptime));
         result
     }
@@ -286,9 +290,7 @@ impl<W: Work> Router<W> {
                 it.is_asked &= it.peer != peer;
                 it.peer != peer || !is_answered
             });
-            if route.server != Some(peer) {
-                self.routes.owe(index, (peer, false), &span, &mut self.peers, now);
-            }
+            self.routes.raise_base(index, (peer, false), &span, &mut self.peers, now);
         }
         (self.has_news, self.routes.is_table_stale) = (true, true);
     }
@@ -326,13 +328,7 @@ impl<W: Work> Router<W> {
 
     /// A write that was given up may have run after all. The next one to its key must replace it, wherever that runs.
     fn owe_late_write(&mut self, peer: PeerIndex, place: Place, now: Duration) {
-        self.peers.note_used(peer, &[place], None);
-        for index in self.routes.over(&place.stretch.span()) {
-            let route = &self.routes.list[index];
-            if route.server != Some(peer) {
-                self.routes.owe(index, (peer, false), &place.within(route.stretch).span(), &mut self.peers, now);
-            }
-        }
+        self.routes.raise_floor(place, (peer, None), Course::Detour, &mut self.peers, now);
     }
 
     fn handle_report(&mut self, peer: PeerIndex, report: Report) {
@@ -343,10 +339,9 @@ impl<W: Work> Router<W> {
         self.peers.record_report(peer, report);
         for index in self.routes.checked.range(concerned) {
             let route = &mut self.routes.list[*index];
-            if route.server == Some(peer) && (1..=STRETCHES_MAX).contains(&route.debt.owed().stretch_count()) {
+            if route.server == Some(peer) && (1..=STRETCHES_MAX).contains(&route.debt.owed.stretch_count()) {
                 route.pay(&mut self.peers);
                 self.routes.is_table_stale |= route.is_local();
-                self.stirred.extend(route.debt.is_narrowed.then_some(*index));
             }
         }
     }
@@ -426,40 +421,41 @@ impl<W: Work> Router<W> {
         })
     }
 
-    /// Owes what these answers have shown wherever they did not come from the server.
-    fn owe_stray_answers(&mut self, peer: PeerIndex, answered: &[Request<W>], now: Duration) {
-        let mut left = BTreeSet::new();
-        for request in answered {
-            let Job { work, positions, .. } = &request.job;
-            for span in work.walked().iter().filter(|_| !positions.is_empty()).map(|stretch| stretch.span()) {
-                for index in self.routes.over(&span) {
-                    let route = &self.routes.list[index];
-                    if route.server != Some(peer) && !request.is_usual {
-                        let (source, span) = ((peer, request.is_question()), route.stretch.span());
-                        self.routes.owe(index, source, &span, &mut self.peers, now);
-                    }
+    /// Notes what an answer may show. This comes before its client, or the next request on its keys, can learn of it.
+    #[inline]
+    fn note_shown(&mut self, peer: PeerIndex, request: &Request<W>, as_of: Option<Lsn>, now: Duration) {
+        let (job, source) = (&request.job, (peer, request.is_question()));
+        if job.work.is_walk() && !job.positions.is_empty() {
+            let walked = job.work.walked().iter().flat_map(|stretch| self.routes.over(&stretch.span()));
+            for index in BTreeSet::from_iter(walked.chain(self.routes.of(&job.positions))) {
+                let route = &self.routes.list[index];
+                // A step ends with its replica's range, however far it was asked to go.
+                if request.course != Course::Usual
+                    || route.server == Some(peer)
+                    || route.stretch.contains(job.positions[0])
+                {
+                    self.routes.raise_base(index, source, &route.stretch.span(), &mut self.peers, now);
                 }
             }
-            let routes =
-                |at: Place| (self.routes.at(at.stretch.start)..=self.routes.at(at.stretch.end)).map(move |it| (it, at));
-            for (index, place) in SmallVec::<[_; 2]>::from_iter(request.job.places().into_iter().flat_map(routes)) {
-                match self.routes.list[index].server {
-                    Some(server) if server == peer => {}
-                    _ if request.stays_here && self.routes.list[index].lags_since.is_some() => {
-                        self.routes.list[index].kept.insert(place.stretch.start);
-                    }
-                    // An old server may owe thousands of answers, and the range is soon paid for whole.
-                    _ if request.is_usual => drop(left.insert(index)),
-                    _ => {
-                        let source = (peer, request.is_question());
-                        let span = place.within(self.routes.list[index].stretch).span();
-                        self.routes.owe(index, source, &span, &mut self.peers, now);
-                    }
-                }
+            return;
+        }
+        for place in job.places() {
+            if !request.is_question() {
+                self.routes.raise_floor(place, (peer, as_of), request.course, &mut self.peers, now);
+                continue;
+            }
+            for index in self.routes.over(&place.stretch.span()) {
+                let span = place.within(self.routes.list[index].stretch).span();
+                self.routes.raise_base(index, source, &span, &mut self.peers, now);
             }
         }
-        for index in left {
-            self.routes.owe(index, (peer, false), &self.routes.list[index].stretch.span(), &mut self.peers, now);
+    }
+
+    /// A walk that was given up may have written anywhere.
+    fn note_all_shown(&mut self, peer: PeerIndex, now: Duration) {
+        for index in self.routes.served_by(peer) {
+            let span = self.routes.list[index].stretch.span();
+            self.routes.raise_base(index, (peer, false), &span, &mut self.peers, now);
         }
     }
 
@@ -477,8 +473,9 @@ impl<W: Work> Router<W> {
             )
         });
         for to in Vec::from_iter(told) {
-            self.routes.tell_need(index, to, &mut self.peers, now);
+            self.routes.tell_base(index, to, &mut self.peers, now);
         }
+        self.sessions.recall_floors(stretch, &mut self.peers);
     }
 
     /// Takes the surveys and the waiting requests as far as they can go now.
@@ -509,7 +506,6 @@ impl<W: Work> Router<W> {
             if self.routes.list[index].server.is_some() {
                 self.routes.choose(index, &mut self.peers, now);
             }
-            self.routes.tell_narrowed_need(index, &mut self.peers);
             let route = &self.routes.list[index];
             has_moved |= server.is_some() && route.server != server;
             self.routes.is_table_stale |= route.is_local() != was_local;
@@ -547,13 +543,19 @@ impl<W: Work> Router<W> {
         }
         self.has_news |= (self.is_waiting() || self.peers.fences.has_doubts()) && now.uptime >= self.next_look;
         self.has_news |= self.peers.targets.take_news();
+        if self.peers.looks_for_late_at.take_if(|at| *at <= now.uptime).is_some() {
+            self.look_for_late(now.uptime);
+        }
         self.settle(now.uptime);
         self.follow_suspects();
         let mut transmits = self.peers.transmit(now.uptime);
         self.follow_targets(&mut transmits);
         let log_at = (self.peers.targets.is_awaited() && self.sessions.has_waiting()).then_some(now.uptime + LOG_PAUSE);
         transmits.wake_at =
-            [transmits.wake_at, log_at, self.is_waiting().then_some(self.next_look)].into_iter().flatten().min();
+            [transmits.wake_at, log_at, self.peers.looks_for_late_at, self.is_waiting().then_some(self.next_look)]
+                .into_iter()
+                .flatten()
+                .min();
         (self.driver, self.needs_driver) = (Some(waker.clone()), false);
         transmits
     }

@@ -1,0 +1,361 @@
+//! What a cell's clients have been shown of one range, and so what each request needs wherever it runs.
+//!
+//! An answer shows only its own keys, and no more of them than its replica had reported when they last changed. That report is a
+//! *sighting*, and becomes those keys' *floor*. What may have been shown of any key is the range's *base*.
+//!
+//! - The base and a key's floors together cover all that was shown of the key.
+//! - They only rise, but for a [loss](Floors::waive), whose witnesses are ended first, and when the cell's own replica has
+//!   all that was shown and takes the range over.
+//! - An old sighting is *folded* into the base. That is always safe, and only makes more keys need it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{Knowledge, Spans};
+use cellmesh_map::Stretch;
+use cellmesh_replica::Lsn;
+use itertools::Either;
+use smallvec::SmallVec;
+
+use super::ledger::{Loss, Stamp};
+use super::link::{LinkForwarder, OWN_LINK};
+use super::place::Place;
+use crate::config::steering::FLOOR_LIFE;
+
+/// With more than these, the older half of the sightings is folded.
+const SIGHTINGS_MAX: usize = 1024;
+const KEYS_MAX: usize = 16_384;
+/// With fewer than these, none is folded for its age.
+const SIGHTINGS_FEW: usize = 64;
+/// A floor crosses with each request that needs it, and the base only once.
+const DOTS_MAX: usize = 32;
+/// A need names up to this many keys one by one.
+const KEYS_NAMED_MAX: usize = 16;
+/// Reading ahead can cut a replica's knowledge into thousands of stretches. A sighting is then only of its answer's keys.
+const STRETCHES_MAX: usize = 8;
+/// A base of more stretches is not compared with each new report.
+const STRETCHES_COMPARED_MAX: usize = 64;
+
+const NO_LINK: u64 = OWN_LINK - 1;
+
+type SightingId = u64;
+
+/// What a replica was known to have of the range when it gave some answers.
+#[derive(Clone, Debug)]
+struct Sighting {
+    id: SightingId,
+    /// Its entries beyond the base.
+    known: Knowledge,
+    /// The link that it came over, and when.
+    link: u64,
+    at: Duration,
+    /// Without this, no later answer may share it.
+    extent: Option<Extent>,
+}
+
+/// How far a sighting of the whole range goes on its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Extent {
+    /// It has all the reports up to this one.
+    report: Stamp,
+    /// It has every change up to this place in the replica's log.
+    date: Option<Lsn>,
+}
+
+impl Extent {
+    /// Whether it has all that an answer can show, whose link has come this far.
+    fn covers(self, present: Self, as_of: Option<Lsn>) -> bool {
+        self.report == present.report || as_of.is_some_and(|as_of| Some(as_of) <= self.date)
+    }
+}
+
+/// What is known of whether a link's peer has the base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Footing {
+    Has,
+    /// By the reports up to this one.
+    MayLack(Stamp),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Floors {
+    base: Knowledge,
+    /// It changes with the base.
+    edition: u64,
+    /// Oldest first.
+    sightings: VecDeque<Sighting>,
+    /// For each link that any came over, those that have an extent. Both their ids and their extents rise.
+    lines: SmallVec<[(u64, VecDeque<SightingId>); 1]>,
+    /// The join of the sightings.
+    top: Knowledge,
+    keys: BTreeMap<Place, SmallVec<[SightingId; 2]>>,
+    /// Whether any of those has ever been more than one position.
+    has_tags: bool,
+    /// By link: how far the base goes on it, and whether its peer has the base.
+    folded: SmallVec<[(u64, Extent); 3]>,
+    footings: SmallVec<[(u64, Footing); 3]>,
+    last_id: SightingId,
+}
+
+impl Floors {
+    pub fn with_base(base: Knowledge, edition: u64) -> Self {
+        Self { base, edition, ..Self::default() }
+    }
+
+    pub fn base(&self) -> &Knowledge {
+        &self.base
+    }
+
+    /// Any key may have shown this.
+    pub fn raise_base(&mut self, shown: &Knowledge, edition: u64) {
+        if !self.base.covers_all(shown) {
+            self.base.join(shown);
+            self.edition = edition;
+            self.footings.clear();
+        }
+    }
+
+    /// The edition of the base, or 0 if the link's peer is known to have it.
+    #[inline]
+    pub fn base_lacked<W>(&mut self, link: &LinkForwarder<W>) -> u64 {
+        let is_long = self.base.stretch_count() > STRETCHES_COMPARED_MAX;
+        let footing = match find(&self.footings, link.facts.id) {
+            _ if self.base.is_empty() || planted::on(Bug::StaleSessionRead) => Footing::Has,
+            Some(known @ Footing::MayLack(report)) if is_long || report == link.last_report => known,
+            Some(Footing::Has) => Footing::Has,
+            _ => {
+                let has_it = link.shown.get().covers_all(&self.base);
+                let footing = if has_it { Footing::Has } else { Footing::MayLack(link.last_report) };
+                put(&mut self.footings, link.facts.id, footing);
+                footing
+            }
+        };
+        if footing == Footing::Has { 0 } else { self.edition }
+    }
+
+    /// A replica is known to have more than it has reported.
+    pub fn compare_again(&mut self) {
+        self.footings.retain(|(_, footing)| *footing == Footing::Has);
+    }
+
+    /// Notes an answer at a place in this range. With `as_of`, its keys have not changed since that place in the replica's log.
+    #[inline]
+    pub fn note<W>(
+        &mut self,
+        (place, range): (Place, Stretch),
+        (link, as_of): (&LinkForwarder<W>, Option<Lsn>),
+        edition: u64,
+        now: Duration,
+    ) {
+        let (id, present) = (link.facts.id, Extent { report: link.last_report, date: link.date_of(range) });
+        if find(&self.folded, id).is_some_and(|folded| folded.covers(present, as_of)) {
+            return;
+        }
+        let falls_short =
+            |id: &SightingId| sighting(&self.sightings, *id).extent.is_none_or(|it| !it.covers(present, as_of));
+        let line = self.lines.iter().find(|(link, _)| *link == id).map(|(_, line)| line);
+        let oldest = line.and_then(|line| line.get(line.partition_point(falls_short)).copied());
+        if let Some(sighting) = oldest.or_else(|| self.sight((place, range), (link, present), edition, now)) {
+            self.set_floor(place, sighting);
+        }
+        let is_old = |sighting: &Sighting| now >= sighting.at + FLOOR_LIFE;
+        let is_full = self.sightings.len() > SIGHTINGS_MAX || self.keys.len() > KEYS_MAX;
+        if is_full || (self.sightings.len() > SIGHTINGS_FEW && is_old(&self.sightings[self.sightings.len() / 2])) {
+            self.fold(self.sightings.len().div_ceil(2), edition);
+        }
+    }
+
+    /// Returns a sighting of all that the link has reported, unless the base has that.
+    fn sight<W>(
+        &mut self,
+        (place, range): (Place, Stretch),
+        (link, present): (&LinkForwarder<W>, Extent),
+        edition: u64,
+        now: Duration,
+    ) -> Option<SightingId> {
+        let (shown, link) = (link.shown.get(), link.facts.id);
+        let is_whole = shown.stretches_over(range.span()).nth(STRETCHES_MAX).is_none();
+        let known = shown.within(&if is_whole { range } else { place.within(range) }.span()).beyond(&self.base);
+        let extent = is_whole.then_some(present);
+        if known.is_empty() || (place.is_wide && is_whole) || known.iter().any(|(_, vector)| vector.len() > DOTS_MAX) {
+            self.raise_base(&known, edition);
+            extent.into_iter().for_each(|extent| put(&mut self.folded, link, extent));
+            return None;
+        }
+        let last = self.sightings.iter_mut().rev().find(|it| it.link == link);
+        if let Some(last) = last.filter(|last| is_whole && last.extent.is_some() && last.known == known) {
+            last.extent = extent;
+            return Some(last.id);
+        }
+        self.top.join(&known);
+        self.last_id += 1;
+        self.sightings.push_back(Sighting { id: self.last_id, known, link, at: now, extent });
+        self.add_to_line(self.sightings.len() - 1);
+        Some(self.last_id)
+    }
+
+    fn add_to_line(&mut self, index: usize) {
+        let Sighting { id, link, extent, .. } = self.sightings[index];
+        let line = self.lines.iter().position(|(its, _)| *its == link).unwrap_or_else(|| {
+            self.lines.push((link, VecDeque::new()));
+            self.lines.len() - 1
+        });
+        self.lines[line].1.extend(extent.map(|_| id));
+    }
+
+    fn draw_lines(&mut self) {
+        self.lines.clear();
+        (0..self.sightings.len()).for_each(|index| self.add_to_line(index));
+    }
+
+    /// Of two whole sightings on one link, the later has all that the earlier has.
+    fn set_floor(&mut self, place: Place, new: SightingId) {
+        self.has_tags |= place.stretch.start < place.stretch.end;
+        let (sightings, floors) = (&self.sightings, self.keys.entry(place).or_default());
+        let line_of = |id: SightingId| sighting(sightings, id).extent.map(|_| sighting(sightings, id).link);
+        match floors.iter_mut().find(|old| **old == new || line_of(**old).is_some_and(|it| Some(it) == line_of(new))) {
+            Some(old) => *old = new.max(*old),
+            None => floors.push(new),
+        }
+    }
+
+    /// Folds this many of the oldest sightings.
+    #[cold]
+    fn fold(&mut self, count: usize, edition: u64) {
+        let mut known = Knowledge::default();
+        for Sighting { known: its, link, extent, .. } in self.sightings.drain(..count) {
+            known.join(&its);
+            let is_later = |extent: &Extent| find(&self.folded, link).is_none_or(|it| it.report < extent.report);
+            extent.filter(is_later).into_iter().for_each(|extent| put(&mut self.folded, link, extent));
+        }
+        self.raise_base(&known, edition);
+        self.top = self.top.beyond(&self.base);
+        self.draw_lines();
+        let first = self.sightings.front().map_or(SightingId::MAX, |it| it.id);
+        self.keys.retain(|_, floors| {
+            floors.retain(|id| *id >= first);
+            !floors.is_empty()
+        });
+    }
+
+    /// The keys and tags that meet a stretch, each with its floors.
+    fn meeting(&self, stretch: Stretch) -> impl Iterator<Item = (&Place, &SmallVec<[SightingId; 2]>)> {
+        if stretch.start == stretch.end && !self.has_tags {
+            return Either::Left(self.keys.get_key_value(&Place::at(stretch.start)).into_iter());
+        }
+        let near = Place::near(stretch).flat_map(|near| self.keys.range(near));
+        Either::Right(near.filter(move |(place, _)| place.meets(stretch)))
+    }
+
+    /// What may have been shown in a stretch beyond the base.
+    #[inline]
+    pub fn over(&self, stretch: Stretch) -> Knowledge {
+        let mut need = Knowledge::default();
+        for (count, (place, floors)) in
+            self.meeting(stretch).filter(|_| !planted::on(Bug::StaleSessionRead)).enumerate()
+        {
+            if count == KEYS_NAMED_MAX {
+                return self.top.within(&stretch.span());
+            }
+            let span = place.within(stretch).span();
+            floors.iter().for_each(|id| need.join(&sighting(&self.sightings, *id).known.within(&span)));
+        }
+        need
+    }
+
+    /// When the last of the floors in a stretch came that came over another link than this.
+    #[inline]
+    pub fn last_from_others(&self, stretch: Stretch, link: u64) -> Option<Duration> {
+        // In the calm, a range has all its answers from one home.
+        if self.lines.iter().all(|(its, _)| *its == link) {
+            return None;
+        }
+        let floors = self.meeting(stretch).flat_map(|(_, floors)| floors).map(|id| sighting(&self.sightings, *id));
+        floors.filter(|it| it.link != link).map(|it| it.at).max()
+    }
+
+    /// Whether some floor in a stretch came over this link.
+    pub fn has_any_from(&self, stretch: Stretch, link: u64) -> bool {
+        let mut floors = self.meeting(stretch).flat_map(|(_, floors)| floors);
+        floors.any(|id| sighting(&self.sightings, *id).link == link)
+    }
+
+    /// All that may have been shown in a stretch.
+    pub fn shown(&self, stretch: Stretch) -> Knowledge {
+        if planted::on(Bug::StaleSessionRead) {
+            return Knowledge::default();
+        }
+        Knowledge::joined([&self.base.within(&stretch.span()), &self.over(stretch)])
+    }
+
+    /// Takes out what is lost. Returns the only places where that may have been seen, unless it may have been anywhere.
+    pub fn waive(&mut self, loss: &Loss, edition: u64) -> Option<BTreeSet<Place>> {
+        let cut =
+            BTreeSet::from_iter(self.sightings.iter_mut().filter_map(|it| loss.cut(&mut it.known).then_some(it.id)));
+        loss.cut(&mut self.top);
+        // A replica that returns on the same link reports none of it again.
+        self.forget_links();
+        self.edition = edition;
+        let (lost, keys) = (Spans::from_iter(loss.lost.iter().map(|(span, _)| span.clone())), self.keys.iter());
+        let concerned =
+            keys.filter(|(at, floors)| lost.overlaps(&at.stretch.span()) && floors.iter().any(|id| cut.contains(id)));
+        (!loss.cut(&mut self.base)).then(|| concerned.map(|(place, _)| *place).collect())
+    }
+
+    /// The link's peer may no longer have what it has shown.
+    pub fn disown(&mut self, link: u64) {
+        self.sightings.iter_mut().filter(|it| it.link == link).for_each(|it| it.link = NO_LINK);
+        self.draw_lines();
+    }
+
+    fn forget_links(&mut self) {
+        self.sightings.iter_mut().for_each(|it| it.extent = None);
+        (self.folded, self.footings) = Default::default();
+        self.draw_lines();
+    }
+
+    /// Those of a part of the range, or of the same range under other replicas.
+    pub fn within(&self, stretch: Stretch) -> Self {
+        let span = stretch.span();
+        let part = |it: &Sighting| Sighting { known: it.known.within(&span), extent: None, ..*it };
+        Self {
+            base: self.base.within(&span),
+            sightings: self.sightings.iter().map(part).collect(),
+            lines: self.lines.iter().map(|(link, _)| (*link, VecDeque::new())).collect(),
+            top: self.top.within(&span),
+            keys: self.meeting(stretch).map(|(place, floors)| (*place, floors.clone())).collect(),
+            folded: SmallVec::new(),
+            footings: SmallVec::new(),
+            ..*self
+        }
+    }
+
+    /// Takes in those of the next range.
+    pub fn absorb(&mut self, next: &Self, stretch: Stretch, edition: u64) {
+        self.raise_base(&next.shown(stretch), edition);
+        self.forget_links();
+        self.edition = edition;
+    }
+}
+
+/// Their ids follow each other with no gap.
+#[inline]
+fn sighting(all: &VecDeque<Sighting>, id: SightingId) -> &Sighting {
+    let found = &all[(id - all[0].id) as usize];
+    assert_eq!(found.id, id, "a floor names a sighting that is kept");
+    found
+}
+
+#[inline]
+fn find<T: Copy>(list: &[(u64, T)], link: u64) -> Option<T> {
+    list.iter().find(|(id, _)| *id == link).map(|(_, value)| *value)
+}
+
+/// Links that have ended make way for new ones.
+fn put<T: Copy>(list: &mut SmallVec<[(u64, T); 3]>, link: u64, value: T) {
+    const LINKS_MAX: usize = 6;
+    list.retain(|(id, _)| *id != link);
+    list.truncate(LINKS_MAX - 1);
+    list.insert(0, (link, value));
+}

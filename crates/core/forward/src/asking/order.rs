@@ -1,0 +1,72 @@
+//! Where a session's requests are under way, so that none overtakes an earlier one on its keys.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Stretch;
+
+use super::peers::PeerIndex;
+use super::session::Request;
+use crate::{Job, Work};
+
+/// Whether the job uses the keys at its positions, and no others.
+pub(super) fn names_its_keys<W: Work>(job: &Job<W>) -> bool {
+    !job.work.is_walk() && job.work.further_reach().is_none()
+}
+
+/// All of a session's requests on one key are under way at one replica, its *side*.
+#[derive(Default)]
+pub(super) struct Sides {
+    /// Each with how many requests name it.
+    keys: HashMap<Position, (PeerIndex, usize), foldhash::fast::FixedState>,
+    /// Where the other requests may reach, each with its place among all requests.
+    wide: Vec<(u64, Stretch, PeerIndex)>,
+}
+
+impl Sides {
+    #[inline]
+    pub fn of(&self, position: Position) -> Option<PeerIndex> {
+        let wide = || self.wide.iter().find(|(_, stretch, _)| stretch.contains(position)).map(|(.., peer)| *peer);
+        self.keys.get(&position).map(|(peer, _)| *peer).or_else(wide)
+    }
+
+    /// Whether a job could overtake one of them at this replica. If it does not name its keys, it may reach these stretches.
+    #[inline]
+    pub fn could_overtake<W: Work>(&self, job: &Job<W>, reach: &[Stretch], peer: PeerIndex) -> bool {
+        if names_its_keys(job) {
+            return job.positions.iter().any(|position| self.of(*position).is_some_and(|side| side != peer));
+        }
+        let keys = self.keys.iter().map(|(at, (side, _))| (Stretch { start: *at, end: *at }, *side));
+        let mut all = keys.chain(self.wide.iter().map(|(_, stretch, side)| (*stretch, *side)));
+        all.any(|(its, side)| side != peer && reach.iter().any(|it| it.start <= its.end && its.start <= it.end))
+    }
+
+    #[inline]
+    pub fn add<W: Work>(&mut self, request: &Request<W>, reach: &[Stretch], peer: PeerIndex) {
+        if !names_its_keys(&request.job) {
+            return self.wide.extend(reach.iter().map(|stretch| (request.order, *stretch, peer)));
+        }
+        for position in &request.job.positions {
+            self.keys.entry(*position).or_insert((peer, 0)).1 += 1;
+        }
+    }
+
+    #[inline]
+    pub fn remove<W: Work>(&mut self, request: &Request<W>) {
+        if !names_its_keys(&request.job) {
+            return self.wide.retain(|(order, ..)| *order != request.order);
+        }
+        for position in &request.job.positions {
+            match self.keys.entry(*position) {
+                Entry::Occupied(mut entry) if entry.get().1 > 1 => entry.get_mut().1 -= 1,
+                Entry::Occupied(entry) => _ = entry.remove(),
+                Entry::Vacant(_) => unreachable!("a request under way has a side"),
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.wide.is_empty()
+    }
+}

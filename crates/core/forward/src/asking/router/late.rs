@@ -1,0 +1,73 @@
+//! What the router does about requests whose answers are late. This is what bounds a home's queue: all that has stood in it for
+//! [`LATE`] is taken back, if another home would answer sooner. What has nowhere better to go stays, and so is not refused for this.
+//!
+//! | a session's late requests at one home | |
+//! | --- | --- |
+//! | only reads, within the [budget](crate::asking::pace::SecondTries) | They go to another home at once. |
+//! | any others | The home is asked to send back those that it has not started. A write that may have started goes nowhere else. |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellmesh_crdt::probe;
+
+use super::Router;
+use crate::asking::link::Sent;
+use crate::asking::peers::PeerIndex;
+use crate::config::steering::{HELD_LONG, LATE};
+use crate::{SessionId, Work};
+
+impl<W: Work> Router<W> {
+    /// Looks at every link, and notes when to do so again.
+    pub(super) fn look_for_late(&mut self, now: Duration) {
+        for peer in self.peers.linked() {
+            let Some(late_at) = self.peers[peer].link.as_ref().and_then(|link| link.late_at()) else { continue };
+            if late_at <= now {
+                self.handle_late(peer, now);
+            }
+            self.peers.look_for_late_by(late_at.max(now + LATE / 4));
+        }
+    }
+
+    fn handle_late(&mut self, peer: PeerIndex, now: Duration) {
+        let link = self.peers[peer].link.as_ref().expect("only a link in use is looked at");
+        let (mut held, mut movable) = (BTreeSet::new(), BTreeSet::new());
+        for request in link.late_requests(now) {
+            let waited = now - request.sent_at;
+            if request.may_be_held && waited >= HELD_LONG {
+                held.extend(self.routes.of(&request.job.positions));
+            }
+            // One that keeps coming back waits longer each time, so that it ends somewhere.
+            let may_move = request.is_steerable
+                && request.may_wait
+                && waited >= request.sent_at - request.made_at.min(request.sent_at);
+            let route = &self.routes.list[self.routes.at(request.job.positions[0])];
+            let is_better = |(best, cost): (PeerIndex, Duration)| best != peer && cost < waited;
+            if may_move && route.best(&request.job, &self.peers, now).is_some_and(is_better) {
+                movable.insert(request.session);
+            }
+        }
+        // All of a session's go together, so that those on one key keep their order.
+        let mut read_counts = BTreeMap::<SessionId, Option<usize>>::new();
+        for request in link.peek_requests().filter(|it| movable.contains(&it.session) && !it.is_question()) {
+            let count = read_counts.entry(request.session).or_insert(Some(0));
+            *count = count.filter(|_| !request.job.is_write && request.is_steerable).map(|count| count + 1);
+        }
+        let mut readers = BTreeSet::new();
+        for (session, read_count) in read_counts {
+            self.sessions.withdraw_from(session, peer, &mut self.peers);
+            if read_count.is_some_and(|count| self.peers.second_tries.spend(count)) {
+                probe!("session: a late read goes to a second home");
+                readers.insert(session);
+            }
+        }
+        if !readers.is_empty() {
+            let is_chosen = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if !it.is_question() && readers.contains(&it.session));
+            let reads = self.peers.abandon(peer, is_chosen, now);
+            self.retry_or_fail(reads);
+        }
+        for index in held.into_iter().filter(|index| !self.routes.checked.contains(index)).collect::<Vec<_>>() {
+            self.routes.reckon(index, &mut self.peers, now);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A depot sends each plain request to the home that answers first, and the request's floor keeps its session right there.
+
+use std::time::Duration;
+
+use crate::world::{STEP, World, core_besides};
+
+const LATE: Duration = Duration::from_millis(400);
+
+/// A depot that has read `{t}old`, which both homes have. Returns it, its server and the other home.
+fn settle() -> (World, [&'static str; 3]) {
+    let mut world = World::new();
+    let homes = world.homes("{t}");
+    let depot = core_besides(homes);
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run_at(depot, "INCR {t}old"), "1");
+    let [server, other] = if world.run_at(homes[0], "GET {t}old") == "1" { homes } else { [homes[1], homes[0]] };
+    world.replicate(server, other);
+    // Second tries are earned by reads.
+    assert!(world.run_at(depot, &["GET {t}old"; 40].join(";")).ends_with('1'));
+    world.pass(Duration::from_secs(1));
+    (world, [depot, server, other])
+}
+
+/// The replies that come in this time.
+fn run_within(world: &mut World, cell: &str, commands: &str, time: Duration) -> String {
+    let client = world.connect(cell);
+    world.send(client, commands);
+    world.pass(time);
+    world.take(client)
+}
+
+#[test]
+fn a_late_read_goes_to_a_second_home_and_later_requests_go_there_at_once() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(run_within(&mut world, depot, "GET {t}old", LATE / 4), "1");
+    assert_eq!(run_within(&mut world, depot, "INCR {t}new", STEP * 6), "1");
+    assert_eq!([other, server].map(|home| world.run_at(home, "GET {t}new")), ["1", "nil"]);
+}
+
+#[test]
+fn a_home_that_was_late_is_used_again_once_it_has_answered_a_read_in_time() {
+    let (mut world, [depot, server, _]) = settle();
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    assert_eq!([world.run_at(depot, "INCR {t}new"), world.run_at(server, "GET {t}new")], ["1", "1"]);
+}
+
+#[test]
+fn a_late_write_that_may_have_started_goes_nowhere_else() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    assert_eq!([world.run_at(depot, "INCR {t}old"), world.run_at(other, "GET {t}old")], ["2", "1"]);
+}
+
+#[test]
+fn a_write_that_stands_in_a_queue_is_taken_back_and_runs_once_at_another_home() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold(server, cellmesh_sim::TaskKind::Home, true);
+    let client = world.connect(depot);
+    world.send(client, "INCR {t}old");
+    world.pass(LATE / 4);
+    world.hold(server, cellmesh_sim::TaskKind::Home, false);
+    assert_eq!(world.receive(client, 1), "2");
+    assert_eq!([other, server].map(|home| world.run_at(home, "GET {t}old")), ["2", "1"]);
+}
+
+#[test]
+fn a_read_that_is_steered_never_misses_what_only_the_late_home_has() {
+    let (mut world, [depot, server, _]) = settle();
+    assert_eq!(world.run_at(depot, "INCR {t}old; DEL {t}old"), "2; 1");
+    world.pass(Duration::from_secs(1));
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "nil");
+}
+
+#[test]
+fn two_connections_of_a_depot_never_get_the_same_reply_to_an_increment() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    let [first, second] = [(); 2].map(|()| world.connect(depot));
+    world.send(first, "INCR {t}old");
+    world.pass(LATE / 4);
+    world.send(second, "INCR {t}old");
+    assert_eq!(world.receive(first, 1), "2");
+    world.replicate(server, other);
+    assert_eq!(world.receive(second, 1), "3");
+}
+
+#[test]
+fn a_floor_that_is_folded_into_the_base_is_still_needed() {
+    let (mut world, [depot, server, _]) = settle();
+    let client = world.connect(depot);
+    for key in 0..1100 {
+        assert_eq!(world.run(client, &format!("INCR {{t}}{key}")), "1");
+    }
+    world.isolate(server);
+    assert_eq!(world.run(client, "GET {t}0"), "-BEHIND");
+}
