@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) mod steering {
     use std::time::Duration;
 
+    /// A sound home takes no longer for each of the requests that this cell has queued there.
+    pub const TURN: Duration = Duration::from_micros(20);
     /// A request leaves its route's server only for a home that is expected to answer in half the time, and this much sooner.
     pub const MARGIN: Duration = Duration::from_millis(10);
     /// A request that has had no answer for this long, beyond two round trips, goes to a better home if it has not started.
@@ -23,7 +25,7 @@ pub(crate) mod steering {
     /// A range that keeps changing folds older floors into its base.
     pub const FLOOR_LIFE: Duration = Duration::from_secs(10);
 
-    const RISING: [Duration; 7] = [MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
+    const RISING: [Duration; 8] = [TURN, MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
     const _: () = {
         let mut index = 1;
         while index < RISING.len() {

@@ -7,12 +7,15 @@
 //! - They only rise, but for a [loss](Floors::waive), whose witnesses are ended first, and when the cell's own replica has
 //!   all that was shown and takes the range over.
 //! - An old sighting is *folded* into the base. That is always safe, and only makes more keys need it.
+//!
+//! While one replica gives all the answers, nobody asks for a floor. So answers are only listed, and sorted by key when somebody does.
 
+use std::cell::{Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Knowledge, Spans};
+use cellmesh_crdt::{Knowledge, Spans, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 use itertools::Either;
@@ -26,6 +29,7 @@ use crate::config::steering::FLOOR_LIFE;
 /// With more than these, the older half of the sightings is folded.
 const SIGHTINGS_MAX: usize = 1024;
 const KEYS_MAX: usize = 16_384;
+const UNSORTED_MAX: usize = 4 * KEYS_MAX;
 /// With fewer than these, none is folded for its age.
 const SIGHTINGS_FEW: usize = 64;
 /// A floor crosses with each request that needs it, and the base only once.
@@ -46,12 +50,61 @@ type SightingId = u64;
 struct Sighting {
     id: SightingId,
     /// Its entries beyond the base.
-    known: Knowledge,
+    known: Entries,
     /// The link that it came over, and when.
     link: u64,
     at: Duration,
     /// Without this, no later answer may share it.
     extent: Option<Extent>,
+}
+
+/// Most sightings are the same all over their range, and then take one small allocation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Entries {
+    Even(Stretch, Vector),
+    Uneven(Knowledge),
+}
+
+impl Entries {
+    /// What is shown beyond the base.
+    #[inline]
+    fn of(shown: &Knowledge, base: &Knowledge, stretch: Stretch) -> Self {
+        let span = stretch.span();
+        match (shown.first_piece(&span), base.first_piece(&span)) {
+            ((one, shown), (other, base)) if one == span && other == span => {
+                Self::Even(stretch, shown.lacked_by(&base))
+            }
+            _ => Self::Uneven(shown.within(&span).beyond(base)),
+        }
+    }
+
+    /// How many actors it names at most in one place.
+    fn width(&self) -> usize {
+        match self {
+            Self::Even(_, vector) => vector.len(),
+            Self::Uneven(known) => known.iter().map(|(_, vector)| vector.len()).max().unwrap_or(0),
+        }
+    }
+
+    /// Joins in the part that lies in the stretch.
+    fn add_to(&self, all: &mut Knowledge, stretch: Stretch) {
+        match self {
+            Self::Even(its, vector) if its.start <= stretch.end && stretch.start <= its.end => {
+                all.raise(
+                    &Stretch { start: its.start.max(stretch.start), end: its.end.min(stretch.end) }.span(),
+                    vector,
+                );
+            }
+            Self::Even(..) => {}
+            Self::Uneven(known) => all.join(&known.within(&stretch.span())),
+        }
+    }
+
+    fn within(&self, stretch: Stretch) -> Knowledge {
+        let mut part = Knowledge::default();
+        self.add_to(&mut part, stretch);
+        part
+    }
 }
 
 /// How far a sighting of the whole range goes on its link.
@@ -78,6 +131,55 @@ enum Footing {
     MayLack(Stamp),
 }
 
+type FloorIds = SmallVec<[SightingId; 2]>;
+
+/// The floors by key.
+#[derive(Clone, Debug, Default)]
+struct Index {
+    keys: BTreeMap<Place, FloorIds>,
+    /// Whether any of those has ever been more than one position.
+    has_tags: bool,
+    /// The answers that have yet to go into them.
+    unsorted: Vec<(Place, SightingId)>,
+    /// The join of the sightings up to `top_id`.
+    top: Knowledge,
+    top_id: SightingId,
+}
+
+impl Index {
+    /// Of two whole sightings on one link, the later has all that the earlier has.
+    fn sort(&mut self, sightings: &VecDeque<Sighting>) {
+        let line_of = |id: SightingId| sighting(sightings, id).extent.map(|_| sighting(sightings, id).link);
+        for (place, new) in self.unsorted.drain(..) {
+            self.has_tags |= place.stretch.start < place.stretch.end;
+            let floors = self.keys.entry(place).or_default();
+            let is_in_line = |old: SightingId| old == new || line_of(old).is_some_and(|it| Some(it) == line_of(new));
+            match floors.iter_mut().find(|old| is_in_line(**old)) {
+                Some(old) => *old = new.max(*old),
+                None => floors.push(new),
+            }
+        }
+    }
+
+    fn raise_top(&mut self, sightings: &VecDeque<Sighting>) -> &mut Knowledge {
+        // The last has most, so the others seldom change anything.
+        for sighting in sightings.iter().rev().take_while(|it| it.id > self.top_id) {
+            sighting.known.add_to(&mut self.top, Stretch::RING);
+        }
+        self.top_id = sightings.back().map_or(self.top_id, |last| last.id);
+        &mut self.top
+    }
+
+    /// The keys and tags that meet a stretch, each with its floors.
+    fn meeting(&self, stretch: Stretch) -> impl Iterator<Item = (&Place, &FloorIds)> {
+        if stretch.start == stretch.end && !self.has_tags {
+            return Either::Left(self.keys.get_key_value(&Place::at(stretch.start)).into_iter());
+        }
+        let near = Place::near(stretch).flat_map(|near| self.keys.range(near));
+        Either::Right(near.filter(move |(place, _)| place.meets(stretch)))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Floors {
     base: Knowledge,
@@ -87,11 +189,7 @@ pub(super) struct Floors {
     sightings: VecDeque<Sighting>,
     /// For each link that any came over, those that have an extent. Both their ids and their extents rise.
     lines: SmallVec<[(u64, VecDeque<SightingId>); 1]>,
-    /// The join of the sightings.
-    top: Knowledge,
-    keys: BTreeMap<Place, SmallVec<[SightingId; 2]>>,
-    /// Whether any of those has ever been more than one position.
-    has_tags: bool,
+    index: RefCell<Index>,
     /// By link: how far the base goes on it, and whether its peer has the base.
     folded: SmallVec<[(u64, Extent); 3]>,
     footings: SmallVec<[(u64, Footing); 3]>,
@@ -155,12 +253,17 @@ impl Floors {
         let falls_short =
             |id: &SightingId| sighting(&self.sightings, *id).extent.is_none_or(|it| !it.covers(present, as_of));
         let line = self.lines.iter().find(|(link, _)| *link == id).map(|(_, line)| line);
-        let oldest = line.and_then(|line| line.get(line.partition_point(falls_short)).copied());
+        // Most answers need one of the last two.
+        let oldest = line.and_then(|line| match line.iter().rev().take(2).position(falls_short) {
+            Some(count) => line.get(line.len() - count).copied(),
+            None => line.get(line.partition_point(falls_short)).copied(),
+        });
         if let Some(sighting) = oldest.or_else(|| self.sight((place, range), (link, present), edition, now)) {
-            self.set_floor(place, sighting);
+            self.index.get_mut().unsorted.push((place, sighting));
         }
         let is_old = |sighting: &Sighting| now >= sighting.at + FLOOR_LIFE;
-        let is_full = self.sightings.len() > SIGHTINGS_MAX || self.keys.len() > KEYS_MAX;
+        let Index { keys, unsorted, .. } = self.index.get_mut();
+        let is_full = self.sightings.len() > SIGHTINGS_MAX || keys.len() > KEYS_MAX || unsorted.len() > UNSORTED_MAX;
         if is_full || (self.sightings.len() > SIGHTINGS_FEW && is_old(&self.sightings[self.sightings.len() / 2])) {
             self.fold(self.sightings.len().div_ceil(2), edition);
         }
@@ -176,10 +279,10 @@ impl Floors {
     ) -> Option<SightingId> {
         let (shown, link) = (link.shown.get(), link.facts.id);
         let is_whole = shown.stretches_over(range.span()).nth(STRETCHES_MAX).is_none();
-        let known = shown.within(&if is_whole { range } else { place.within(range) }.span()).beyond(&self.base);
+        let known = Entries::of(&shown, &self.base, if is_whole { range } else { place.within(range) });
         let extent = is_whole.then_some(present);
-        if known.is_empty() || (place.is_wide && is_whole) || known.iter().any(|(_, vector)| vector.len() > DOTS_MAX) {
-            self.raise_base(&known, edition);
+        if !(1..=DOTS_MAX).contains(&known.width()) || (place.is_wide && is_whole) {
+            self.raise_base(&known.within(range), edition);
             extent.into_iter().for_each(|extent| put(&mut self.folded, link, extent));
             return None;
         }
@@ -188,7 +291,6 @@ impl Floors {
             last.extent = extent;
             return Some(last.id);
         }
-        self.top.join(&known);
         self.last_id += 1;
         self.sightings.push_back(Sighting { id: self.last_id, known, link, at: now, extent });
         self.add_to_line(self.sightings.len() - 1);
@@ -209,57 +311,45 @@ impl Floors {
         (0..self.sightings.len()).for_each(|index| self.add_to_line(index));
     }
 
-    /// Of two whole sightings on one link, the later has all that the earlier has.
-    fn set_floor(&mut self, place: Place, new: SightingId) {
-        self.has_tags |= place.stretch.start < place.stretch.end;
-        let (sightings, floors) = (&self.sightings, self.keys.entry(place).or_default());
-        let line_of = |id: SightingId| sighting(sightings, id).extent.map(|_| sighting(sightings, id).link);
-        match floors.iter_mut().find(|old| **old == new || line_of(**old).is_some_and(|it| Some(it) == line_of(new))) {
-            Some(old) => *old = new.max(*old),
-            None => floors.push(new),
-        }
-    }
-
     /// Folds this many of the oldest sightings.
     #[cold]
     fn fold(&mut self, count: usize, edition: u64) {
         let mut known = Knowledge::default();
-        for Sighting { known: its, link, extent, .. } in self.sightings.drain(..count) {
-            known.join(&its);
+        for Sighting { known: its, link, extent, .. } in self.sightings.drain(..count).rev() {
+            its.add_to(&mut known, Stretch::RING);
             let is_later = |extent: &Extent| find(&self.folded, link).is_none_or(|it| it.report < extent.report);
             extent.filter(is_later).into_iter().for_each(|extent| put(&mut self.folded, link, extent));
         }
         self.raise_base(&known, edition);
-        self.top = self.top.beyond(&self.base);
         self.draw_lines();
         let first = self.sightings.front().map_or(SightingId::MAX, |it| it.id);
-        self.keys.retain(|_, floors| {
+        let index = self.index.get_mut();
+        index.top = index.top.beyond(&self.base);
+        index.unsorted.retain(|(_, id)| *id >= first);
+        index.keys.retain(|_, floors| {
             floors.retain(|id| *id >= first);
             !floors.is_empty()
         });
     }
 
-    /// The keys and tags that meet a stretch, each with its floors.
-    fn meeting(&self, stretch: Stretch) -> impl Iterator<Item = (&Place, &SmallVec<[SightingId; 2]>)> {
-        if stretch.start == stretch.end && !self.has_tags {
-            return Either::Left(self.keys.get_key_value(&Place::at(stretch.start)).into_iter());
-        }
-        let near = Place::near(stretch).flat_map(|near| self.keys.range(near));
-        Either::Right(near.filter(move |(place, _)| place.meets(stretch)))
+    #[inline]
+    fn index(&self) -> Ref<'_, Index> {
+        self.index.borrow_mut().sort(&self.sightings);
+        self.index.borrow()
     }
 
     /// What may have been shown in a stretch beyond the base.
     #[inline]
     pub fn over(&self, stretch: Stretch) -> Knowledge {
         let mut need = Knowledge::default();
-        for (count, (place, floors)) in
-            self.meeting(stretch).filter(|_| !planted::on(Bug::StaleSessionRead)).enumerate()
-        {
-            if count == KEYS_NAMED_MAX {
-                return self.top.within(&stretch.span());
-            }
-            let span = place.within(stretch).span();
-            floors.iter().for_each(|id| need.join(&sighting(&self.sightings, *id).known.within(&span)));
+        if planted::on(Bug::StaleSessionRead) {
+            return need;
+        }
+        if self.index().meeting(stretch).nth(KEYS_NAMED_MAX).is_some() {
+            return self.index.borrow_mut().raise_top(&self.sightings).within(&stretch.span());
+        }
+        for (place, floors) in self.index().meeting(stretch) {
+            floors.iter().for_each(|id| sighting(&self.sightings, *id).known.add_to(&mut need, place.within(stretch)));
         }
         need
     }
@@ -271,13 +361,15 @@ impl Floors {
         if self.lines.iter().all(|(its, _)| *its == link) {
             return None;
         }
-        let floors = self.meeting(stretch).flat_map(|(_, floors)| floors).map(|id| sighting(&self.sightings, *id));
+        let index = self.index();
+        let floors = index.meeting(stretch).flat_map(|(_, floors)| floors).map(|id| sighting(&self.sightings, *id));
         floors.filter(|it| it.link != link).map(|it| it.at).max()
     }
 
     /// Whether some floor in a stretch came over this link.
     pub fn has_any_from(&self, stretch: Stretch, link: u64) -> bool {
-        let mut floors = self.meeting(stretch).flat_map(|(_, floors)| floors);
+        let index = self.index();
+        let mut floors = index.meeting(stretch).flat_map(|(_, floors)| floors);
         floors.any(|id| sighting(&self.sightings, *id).link == link)
     }
 
@@ -291,13 +383,16 @@ impl Floors {
 
     /// Takes out what is lost. Returns the only places where that may have been seen, unless it may have been anywhere.
     pub fn waive(&mut self, loss: &Loss, edition: u64) -> Option<BTreeSet<Place>> {
-        let cut =
-            BTreeSet::from_iter(self.sightings.iter_mut().filter_map(|it| loss.cut(&mut it.known).then_some(it.id)));
-        loss.cut(&mut self.top);
+        let cut = BTreeSet::from_iter(self.sightings.iter_mut().filter_map(|it| {
+            let mut known = it.known.within(Stretch::RING);
+            loss.cut(&mut known).then(|| it.known = Entries::Uneven(known)).map(|()| it.id)
+        }));
+        loss.cut(&mut self.index.get_mut().top);
         // A replica that returns on the same link reports none of it again.
         self.forget_links();
         self.edition = edition;
-        let (lost, keys) = (Spans::from_iter(loss.lost.iter().map(|(span, _)| span.clone())), self.keys.iter());
+        let (lost, keys) =
+            (Spans::from_iter(loss.lost.iter().map(|(span, _)| span.clone())), self.index.get_mut().keys.iter());
         let concerned =
             keys.filter(|(at, floors)| lost.overlaps(&at.stretch.span()) && floors.iter().any(|id| cut.contains(id)));
         (!loss.cut(&mut self.base)).then(|| concerned.map(|(place, _)| *place).collect())
@@ -305,11 +400,13 @@ impl Floors {
 
     /// The link's peer may no longer have what it has shown.
     pub fn disown(&mut self, link: u64) {
+        self.index.get_mut().sort(&self.sightings);
         self.sightings.iter_mut().filter(|it| it.link == link).for_each(|it| it.link = NO_LINK);
         self.draw_lines();
     }
 
     fn forget_links(&mut self) {
+        self.index.get_mut().sort(&self.sightings);
         self.sightings.iter_mut().for_each(|it| it.extent = None);
         (self.folded, self.footings) = Default::default();
         self.draw_lines();
@@ -317,14 +414,14 @@ impl Floors {
 
     /// Those of a part of the range, or of the same range under other replicas.
     pub fn within(&self, stretch: Stretch) -> Self {
-        let span = stretch.span();
-        let part = |it: &Sighting| Sighting { known: it.known.within(&span), extent: None, ..*it };
+        let (span, index) = (stretch.span(), self.index());
+        let part = |it: &Sighting| Sighting { known: Entries::Uneven(it.known.within(stretch)), extent: None, ..*it };
+        let keys = index.meeting(stretch).map(|(place, floors)| (*place, floors.clone())).collect();
         Self {
             base: self.base.within(&span),
             sightings: self.sightings.iter().map(part).collect(),
             lines: self.lines.iter().map(|(link, _)| (*link, VecDeque::new())).collect(),
-            top: self.top.within(&span),
-            keys: self.meeting(stretch).map(|(place, floors)| (*place, floors.clone())).collect(),
+            index: RefCell::new(Index { keys, has_tags: index.has_tags, ..Index::default() }),
             folded: SmallVec::new(),
             footings: SmallVec::new(),
             ..*self

@@ -23,7 +23,7 @@ use super::session::{Course, Request};
 use super::soundings::Sounding;
 use super::standing::Health;
 use super::tally::{Report, Tally};
-use crate::config::steering::LATE;
+use crate::config::steering::{LATE, TURN};
 use crate::wire::{self, FlightId, Item, Order};
 use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
 
@@ -243,7 +243,13 @@ impl<W: Work> LinkForwarder<W> {
         }
         request.stream = stream;
         if request.is_watched {
-            self.pace.watch(Watched { sent_at: now, number: self.sent.vacant_key(), order: request.order });
+            request.turn_at = now + TURN * (self.sent.len() - self.abandoned_count) as u32;
+            self.pace.watch(Watched {
+                sent_at: now,
+                turn_at: request.turn_at,
+                number: self.sent.vacant_key(),
+                order: request.order,
+            });
         }
         if request.is_steerable && request.job.is_write {
             request.job.positions.iter().for_each(|position| *self.writes.entry(*position).or_default() += 1);
@@ -364,7 +370,7 @@ impl<W: Work> LinkForwarder<W> {
     #[inline]
     fn note_ended(&mut self, request: &Request<W>, now: Duration) {
         if request.is_steerable {
-            self.pace.add(now.saturating_sub(request.sent_at), now);
+            self.pace.add(now.saturating_sub(request.turn_at), now);
         }
         for position in request.job.positions.iter().filter(|_| request.is_steerable && request.job.is_write) {
             match self.writes.entry(*position) {
@@ -389,11 +395,11 @@ impl<W: Work> LinkForwarder<W> {
 
     /// When the oldest of the watched requests is late.
     pub fn late_at(&self) -> Option<Duration> {
-        self.pace.oldest_sent_at().map(|at| at + self.lateness())
+        self.pace.first_turn_at().map(|at| at + self.lateness())
     }
 
     pub fn late_requests(&self, now: Duration) -> impl Iterator<Item = &Request<W>> {
-        self.pace.sent_before(now.saturating_sub(self.lateness())).filter_map(|watched| find(&self.sent, watched))
+        self.pace.due_by(now.saturating_sub(self.lateness())).filter_map(|watched| find(&self.sent, watched))
     }
 
     /// The requests that wait for an answer, in no order.
@@ -435,7 +441,7 @@ impl<W: Work> LinkForwarder<W> {
         });
         let requests = Vec::from_iter(requests.sorted_unstable_by_key(|request| request.order));
         requests.iter().for_each(|request| self.note_ended(request, now));
-        requests.iter().filter(|it| it.is_steerable).for_each(|request| self.pace.give_up(request.sent_at));
+        requests.iter().filter(|it| it.is_steerable).for_each(|request| self.pace.give_up(request.turn_at));
         requests
     }
 }

@@ -1,4 +1,6 @@
 //! How soon a home is expected to answer, by what this cell has seen of it. A cell that is short of processors cannot tell that itself.
+//!
+//! A request's time counts from its *turn*. So a flood from this cell does not make a sound home look slow.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +11,8 @@ use crate::config::steering::{CAUTIOUS_HALF_LIFE, HALF_LIFE};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Watched {
     pub sent_at: Duration,
+    /// When a sound home would have come to it, behind what this cell had sent it before.
+    pub turn_at: Duration,
     /// Its number on the link, and its place among all requests.
     pub number: usize,
     pub order: u64,
@@ -44,13 +48,14 @@ impl Pace {
         while self.watched.pop_front_if(|first| !is_under_way(first)).is_some() {}
     }
 
-    /// The requests that left before this time. Some may have ended.
-    pub fn sent_before(&self, time: Duration) -> impl Iterator<Item = &Watched> {
-        self.watched.iter().take_while(move |it| it.sent_at <= time)
+    /// The requests whose turn should have come by this time. Some may have ended.
+    pub fn due_by(&self, time: Duration) -> impl Iterator<Item = &Watched> {
+        self.watched.iter().take_while(move |it| it.turn_at <= time)
     }
 
-    pub fn oldest_sent_at(&self) -> Option<Duration> {
-        self.watched.front().map(|first| first.sent_at)
+    #[inline]
+    pub fn first_turn_at(&self) -> Option<Duration> {
+        self.watched.front().map(|first| first.turn_at)
     }
 
     /// A request that left then has gone to another home. This one still owes its answer.
@@ -68,14 +73,17 @@ impl Pace {
     /// The next answer comes no sooner than the usual one, or than the one that has been awaited longest.
     #[inline]
     pub fn expected(&self, is_write: bool, now: Duration) -> Duration {
-        let awaited_since = self.given_up_at.into_iter().chain(self.oldest_sent_at()).min();
+        let awaited_since = self.given_up_at.into_iter().chain(self.first_turn_at()).min();
         let half_life = if is_write || awaited_since.is_some() { CAUTIOUS_HALF_LIFE } else { HALF_LIFE };
         self.usual(half_life, now).max(awaited_since.map_or(Duration::ZERO, |at| now.saturating_sub(at)))
     }
 
     #[inline]
     fn usual(&self, half_life: Duration, now: Duration) -> Duration {
-        let halvings = now.saturating_sub(self.sampled_at).as_millis() / half_life.as_millis();
+        if now < self.sampled_at + half_life {
+            return self.usual;
+        }
+        let halvings = (now - self.sampled_at).as_millis() / half_life.as_millis();
         self.usual / (1 << halvings.min(31))
     }
 }

@@ -79,8 +79,9 @@ pub(super) struct Request<W> {
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
-    /// When it last left.
+    /// When it last left, and if it is watched, when its [turn](super::pace) should come.
     pub sent_at: Duration,
+    pub turn_at: Duration,
 }
 
 impl<W: Work> Request<W> {
