@@ -52,6 +52,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it reads under `STRICT`.
     fn is_strict(&self) -> bool;
 
+    /// Whether it may add an element that a later pop hands out.
+    fn enqueues(&self) -> bool;
+
     /// Whether its write gives its client an element, which may name other keys.
     fn hands_out(&self) -> bool;
 

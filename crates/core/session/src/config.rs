@@ -53,6 +53,8 @@ pub struct Config {
     pub answer_time: Duration,
     /// Commands of one connection that wait for other cells. The rest of its pipeline waits in its buffer.
     pub awaited_replies_max: usize,
+    /// What its replies may take that have come and stand behind those, while the cell's buffers have room.
+    pub passed_replies_bytes_max: usize,
     /// Channels and patterns of one connection.
     pub subscriptions_max: usize,
     /// A subscriber with this much unsent is closed.
@@ -131,6 +133,7 @@ impl Default for Config {
             queue_time_max: Duration::from_secs(1),
             answer_time: Duration::from_millis(400),
             awaited_replies_max: 1024,
+            passed_replies_bytes_max: 16 << 20,
             subscriptions_max: 10_000,
             notification_bytes_max: 32 << 20,
             scan_page_keys_max: 1000,

@@ -145,6 +145,12 @@ impl cellmesh_forward::Work for Work {
         self.script().is_some_and(|script| script.claim().is_some())
     }
 
+    fn enqueues(&self) -> bool {
+        let adds = |it: &Command| it.is_write && !it.only_removes;
+        self.has_program()
+            || self.commands().any(|(it, _)| adds(it) && matches!(it.group(), "list" | "set" | "sortedset" | "stream"))
+    }
+
     fn hands_out(&self) -> bool {
         // The cell of a program's client does not learn what it has called.
         let may_pop =

@@ -240,6 +240,13 @@ impl Service {
         self.forwarder.announce_lag(lag);
     }
 
+    /// What one connection's replies may take that have come and stand behind one that has not.
+    #[inline]
+    pub(crate) fn spare_reply_bytes(&self) -> usize {
+        let left = self.config.spare_buffer_bytes().saturating_sub(self.counts.buffered_bytes.load(Ordering::Relaxed));
+        self.config.passed_replies_bytes_max.min(left / 8)
+    }
+
     /// Whether other cells' writes wait because the store is behind. A hold for another home's sake would be no shorter elsewhere.
     pub fn is_store_awaited(&self, now: Now) -> bool {
         let (replica, at_ms) = (&self.executor.replica, self.store_awaited_at_ms.load(Ordering::Relaxed));

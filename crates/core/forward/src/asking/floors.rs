@@ -354,14 +354,22 @@ impl Floors {
         need
     }
 
+    /// In the calm, a range has all its answers from one home.
+    #[inline]
+    pub fn has_others_than(&self, link: u64) -> bool {
+        self.lines.iter().any(|(its, _)| *its != link)
+    }
+
     /// When the last of the floors in a stretch came that came over another link than this.
     #[inline]
     pub fn last_from_others(&self, stretch: Stretch, link: u64) -> Option<Duration> {
-        // In the calm, a range has all its answers from one home.
-        if self.lines.iter().all(|(its, _)| *its == link) {
+        if !self.has_others_than(link) {
             return None;
         }
         let index = self.index();
+        if index.meeting(stretch).nth(KEYS_NAMED_MAX).is_some() {
+            return self.sightings.iter().rfind(|it| it.link != link).map(|it| it.at);
+        }
         let floors = index.meeting(stretch).flat_map(|(_, floors)| floors).map(|id| sighting(&self.sightings, *id));
         floors.filter(|it| it.link != link).map(|it| it.at).max()
     }

@@ -6,6 +6,7 @@ mod causes;
 mod check;
 mod debt;
 mod fences;
+mod flight;
 mod floors;
 mod held;
 mod leader;

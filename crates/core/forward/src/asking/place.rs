@@ -28,7 +28,7 @@ impl Place {
         Self::narrow(position, position)
     }
 
-    fn tag_of(position: Position) -> Self {
+    pub fn tag_of(position: Position) -> Self {
         Self { is_wide: false, stretch: position.tag_range().into() }
     }
 

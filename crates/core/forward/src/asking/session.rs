@@ -11,8 +11,8 @@ use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Knowledge, Position, probe};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
-use smallvec::SmallVec;
 
+use super::flight::Flight;
 use super::lease::Lease;
 use super::ledger::{LostPart, Stamp};
 use super::link::{LinkForwarder, Sent};
@@ -74,7 +74,8 @@ pub(super) struct Request<W> {
     pub is_watched: bool,
     /// Whether it is to go to its standby once this cell's own replica has sent it back.
     pub wants_standby: bool,
-    /// Once it has left: its stream, the lease of its message, and how much longer a write has.
+    /// Once it has left: its replica and stream, the lease of its message, and how much longer a write has.
+    pub peer: PeerIndex,
     pub stream: usize,
     pub lease: Lease,
     pub grace: Duration,
@@ -108,28 +109,6 @@ impl<W: Work> Request<W> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum FlightState {
-    /// Further requests may join it.
-    #[default]
-    Open,
-    /// Some of it has come back or may, so nothing follows until all of it has landed.
-    Closed,
-}
-
-/// The requests that a session has sent since it last had none unanswered.
-#[derive(Default)]
-struct Flight {
-    id: u32,
-    stream: usize,
-    unanswered_count: usize,
-    peers: SmallVec<[PeerIndex; 16]>,
-    has_detour: bool,
-    state: FlightState,
-    /// The replicas that have been told to send it back.
-    withdrawn_from: SmallVec<[PeerIndex; 2]>,
-}
-
 pub(super) struct Session<W> {
     pub id: SessionId,
     user: Arc<dyn Login>,
@@ -152,7 +131,7 @@ pub(super) struct Session<W> {
     pub written_here: Sectors,
     flight: Flight,
     sides: Sides,
-    last_flight_id: u32,
+    last_leg_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
     stamps: Box<[Stamps; 1 << SECTOR_BITS]>,
@@ -207,7 +186,7 @@ impl<W: Work> Session<W> {
             written_here: Sectors::default(),
             flight,
             sides: Sides::default(),
-            last_flight_id: 0,
+            last_leg_id: 0,
             is_turned_back,
             stamps: Box::new([Stamps::default(); _]),
         }
@@ -349,20 +328,20 @@ impl<W: Work> Session<W> {
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
             let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
-            let stream =
-                stream.unwrap_or(if self.flight.state == FlightState::Closed { self.flight.stream } else { turn });
+            let stream = stream.unwrap_or(if self.flight.was_disturbed() { self.flight.stream } else { turn });
             assert!(self.sides.is_empty(), "a session with nothing under way has no side");
-            self.flight = Flight { id: self.next_flight_id(), stream, ..Flight::default() };
+            self.flight = Flight::on(stream);
         } else {
             let flight = &self.flight;
             let is_beside = course != Course::Detour && !flight.has_detour;
-            let keeps_order = (is_beside && !self.sides.could_overtake(&request.job, &reach, peer))
-                || flight.peers[..] == [peer]
-                || planted::on(Bug::OvertakenRequest);
-            if flight.state == FlightState::Closed
-                || !keeps_order
-                || stream.is_some_and(|stream| stream != flight.stream)
-            {
+            let is_spread = course == Course::Steered || self.sides.has_steered_writes();
+            let could_overtake = || {
+                self.sides.could_overtake(&request.job, &reach, peer)
+                    || (is_spread && self.sides.of_causes(&request.job).any(|side| side != peer))
+            };
+            let keeps_order =
+                flight.is_only_at(peer) || (is_beside && !could_overtake()) || planted::on(Bug::OvertakenRequest);
+            if !flight.is_open_at(peer) || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 return Some(request);
             }
             // A long pipeline leaves as its answers come, so that no lease has to be long.
@@ -375,9 +354,8 @@ impl<W: Work> Session<W> {
             request.due_at = request.due_at.max(self.renewed_due_at(peers));
         }
         let flight = &mut self.flight;
-        if !flight.peers.contains(&peer) {
-            flight.peers.push(peer);
-        }
+        let leg = flight.join(peer, &mut self.last_leg_id);
+        (request.peer, request.course) = (peer, course);
         self.sides.add(&request, &reach, peer);
         if course == Course::Detour {
             probe!("session: a request takes a detour");
@@ -395,8 +373,6 @@ impl<W: Work> Session<W> {
         }
         // It may come back for keys that later requests use.
         flight.has_detour |= request.job.work.further_reach().is_some();
-        flight.unanswered_count += 1;
-        request.course = course;
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
@@ -412,7 +388,7 @@ impl<W: Work> Session<W> {
         let (mut floor, mut lacks_base) = (Knowledge::default(), false);
         if course != Course::StaysHere {
             indexes.iter().for_each(|index| lacks_base |= routes.tell_base(*index, (peer, flight.stream), peers, now));
-            floor = routes.floor_lacked(&request.job, &indexes, peers[peer].link.as_ref().expect("a way has a link"));
+            floor = routes.floor_lacked(&request.job, &indexes, peer, peers);
         }
         request.has_floor = !floor.is_empty();
         request.may_be_held = request.has_floor || (lacks_base && !is_spared);
@@ -430,7 +406,7 @@ impl<W: Work> Session<W> {
         request.sent_at = now;
         request.is_watched = request.is_steerable || (request.may_be_held && peer != HERE);
         let late_at = request.is_watched.then(|| now + link.lateness());
-        link.send(request, (flight.stream, flight.id), is_spared, user, now);
+        link.send(request, (flight.stream, leg), is_spared, user, now);
         late_at.into_iter().for_each(|at| peers.look_for_late_by(at));
         None
     }
@@ -455,7 +431,8 @@ impl<W: Work> Session<W> {
         } else {
             peers.want(peer, now)
         }
-        let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
+        self.last_leg_id = self.last_leg_id.wrapping_add(1);
+        let (flight, is_dialing) = (self.last_leg_id, peers.is_dialing(peer, now));
         let user = if peers.is_field { Some(&*self.user) } else { self.user.as_vouched() };
         // A cell that has been left may show writes that it will not hand over before it stops.
         let is_too_late = peers.standing(peer) == Standing::Left && !request.job.positions.is_empty();
@@ -484,11 +461,12 @@ impl<W: Work> Session<W> {
     pub fn forget_requests(&mut self, peers: &mut Destinations<W>, now: Duration) {
         self.withdraw(peers);
         self.queue.clear();
-        let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == self.id && !it.is_question());
+        let id = self.id;
+        let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == id && !it.is_question());
         if self.flight.unanswered_count > 0 {
-            let abandoned = self.flight.peers.iter().map(|peer| peers.abandon(*peer, is_its, now).len());
-            self.flight.unanswered_count -= abandoned.sum::<usize>();
-            self.sides = Sides::default();
+            for peer in Vec::from_iter(self.flight.peers()) {
+                peers.abandon(peer, is_its, now).iter().for_each(|request| _ = self.land(request));
+            }
         }
     }
 
@@ -498,23 +476,16 @@ impl<W: Work> Session<W> {
         self.withdraw(peers);
     }
 
-    fn next_flight_id(&mut self) -> u32 {
-        self.last_flight_id = self.last_flight_id.wrapping_add(1);
-        self.last_flight_id
-    }
-
-    /// Has the replicas send back what they have not run.
+    /// Has the replicas send back what they have not run. Nothing follows until all has landed.
     pub fn withdraw(&mut self, peers: &mut Destinations<W>) {
-        self.flight.peers.clone().into_iter().for_each(|peer| self.withdraw_from(peer, peers));
+        self.flight.close();
+        Vec::from_iter(self.flight.peers()).into_iter().for_each(|peer| self.withdraw_from(peer, peers));
     }
 
-    /// The same for one. A closed flight gets no further request, so once is enough.
+    /// The same for one. Requests for others go on.
     pub fn withdraw_from(&mut self, peer: PeerIndex, peers: &mut Destinations<W>) {
-        let flight = &mut self.flight;
-        if flight.unanswered_count > 0 && !flight.withdrawn_from.contains(&peer) {
-            flight.state = FlightState::Closed;
-            flight.withdrawn_from.push(peer);
-            peers.any_link(peer).into_iter().for_each(|link| link.withdraw(flight.stream, (self.id, flight.id)));
+        if let (Some(leg), Some(link)) = (self.flight.withdraw_from(peer), peers.any_link(peer)) {
+            link.withdraw(self.flight.stream, (self.id, leg));
         }
     }
 
@@ -522,7 +493,7 @@ impl<W: Work> Session<W> {
     #[inline]
     pub fn land(&mut self, request: &Request<W>) -> &mut Self {
         if !request.is_question() {
-            self.flight.unanswered_count -= 1;
+            self.flight.land(request.peer);
             self.sides.remove(request);
         }
         self
@@ -530,7 +501,8 @@ impl<W: Work> Session<W> {
 
     /// Queues a request that did not run, in its old place.
     pub fn put_back(&mut self, mut request: Request<W>) {
-        (self.flight.state, request.has_come_back) = (FlightState::Closed, true);
+        self.flight.note_return(request.peer);
+        request.has_come_back = true;
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A request stays with its route's server, so that a calm cell uses few links, unless another home is clearly quicker. It is
 //! *pinned* to a home where its session has a request under way on its keys. A write is also pinned by any other write of the cell to
-//! its keys, so that two connections never get the same reply to `INCR`.
+//! its keys, so that two connections never get the same reply to `INCR`. One that enqueues an element follows its
+//! session's writes to the whole tag, since a pop must show those.
 
 use std::time::Duration;
 
@@ -48,7 +49,13 @@ impl Route {
         };
         let of_cell = || self.holders.iter().map(|it| it.peer).filter(|_| job.is_write).find(writes_there);
         let pin = job.positions.iter().find_map(|at| sides.of(*at)).or_else(of_cell);
-        let pin = pin.filter(|peer| *peer == server || self.is_fit(*peer, peers));
+        let is_usable = |peer: &PeerIndex| *peer == server || self.is_fit(*peer, peers);
+        let pin = pin.filter(is_usable);
+        let is_quick = |peer| self.cost(job, peer, peers, now) <= MARGIN;
+        if !(job.is_write && sides.has_steered_writes()) && is_quick(pin.unwrap_or(server)) {
+            return way_to(pin.unwrap_or(server));
+        }
+        let pin = pin.or_else(|| sides.of_causes(job).min().filter(is_usable));
         let present = pin.unwrap_or(server);
         let cost = self.cost(job, present, peers, now);
         if cost <= MARGIN {
@@ -87,8 +94,11 @@ impl Route {
     #[inline]
     fn cost<W: Work>(&self, job: &Job<W>, peer: PeerIndex, peers: &Destinations<W>, now: Duration) -> Duration {
         let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
-        let shown_at =
-            job.positions.iter().filter_map(|at| self.floors.last_from_others(Place::at(*at).stretch, link.facts.id));
+        let positions = job.positions.iter().filter(|_| self.floors.has_others_than(link.facts.id));
+        let shown_at = positions.filter_map(|at| {
+            let place = if job.is_write && job.work.enqueues() { Place::tag_of(*at) } else { Place::at(*at) };
+            self.floors.last_from_others(place.within(self.stretch), link.facts.id)
+        });
         let copy_wait = shown_at.max().map_or(Duration::ZERO, |at| (at + COPY_TIME).saturating_sub(now));
         let expected = link.pace.expected(job.is_write, now).max(link.facts.round_trip);
         copy_wait + if self.server == Some(peer) { expected } else { expected * 2 + MARGIN }

@@ -1,4 +1,7 @@
 //! A connection's output: replies in the order of their requests, each held until the log that it shows is synced.
+//!
+//! A reply that has come, and only stands behind one that has not, takes nothing but memory. While the cell can spare that, such
+//! replies count against no limit. So a connection does not run at the pace of its slowest home.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -43,6 +46,11 @@ pub(crate) struct Replies {
     removed_bytes: u64,
     /// The bytes inside `awaited`.
     held_bytes: usize,
+    /// How many of those lack a part, and the bytes of their requests.
+    unanswered_count: usize,
+    unanswered_bytes: usize,
+    /// What the others may take before they count too.
+    pub spare_bytes: usize,
     /// How many replies may be awaited when a read is forwarded. A reply cannot be refused once it is asked for, so this
     /// starts small, grows with each one that comes, and shrinks to suit large ones.
     read_window: usize,
@@ -68,6 +76,7 @@ struct Awaited {
     following: Vec<u8>,
     unsaved: Unsaved,
     held_bytes: usize,
+    request_bytes: usize,
 }
 
 impl Replies {
@@ -87,6 +96,9 @@ impl Replies {
             first_awaited: 0,
             removed_bytes: 0,
             held_bytes: 0,
+            unanswered_count: 0,
+            unanswered_bytes: 0,
+            spare_bytes: 0,
             read_window: FIRST_READ_WINDOW,
             reply_bytes: None,
         }
@@ -152,7 +164,12 @@ impl Replies {
             following: Vec::new(),
             unsaved: Unsaved::default(),
             held_bytes: request_bytes,
+            request_bytes,
         });
+        if part_count > 0 {
+            self.unanswered_count += 1;
+            self.unanswered_bytes += request_bytes;
+        }
         self.held_bytes += request_bytes;
         self.first_awaited + self.awaited.len() as u64 - 1
     }
@@ -168,6 +185,10 @@ impl Replies {
         self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (mean_bytes + 1)).max(1);
         awaited.parts[index] = Some(part);
         awaited.missing_count -= 1;
+        if awaited.missing_count == 0 {
+            self.unanswered_count -= 1;
+            self.unanswered_bytes -= awaited.request_bytes;
+        }
         awaited.held_bytes += part_bytes;
         self.held_bytes += part_bytes;
         while let Some(ready) = self.awaited.pop_front_if(|first| first.missing_count == 0) {
@@ -196,6 +217,7 @@ impl Replies {
         while let Some(first) = self.awaited.pop_front() {
             self.put_in_order(first);
         }
+        (self.unanswered_count, self.unanswered_bytes) = (0, 0);
     }
 
     /// Lets the replies go that are in order. One that waits for the log becomes an error.
@@ -263,7 +285,17 @@ impl Replies {
     }
 
     pub fn has_room_for_read(&self) -> bool {
-        self.awaited.len() < self.read_window
+        self.pending().0 < self.read_window
+    }
+
+    /// How many of the awaited replies count against the connection's limits, and their bytes.
+    #[inline]
+    pub fn pending(&self) -> (usize, usize) {
+        let answered_count = self.awaited.len() - self.unanswered_count;
+        match self.held_bytes - self.unanswered_bytes + answered_count * size_of::<Awaited>() < self.spare_bytes {
+            true => (self.unanswered_count, self.unanswered_bytes),
+            false => (self.awaited.len(), self.held_bytes),
+        }
     }
 
     /// The bytes of all the replies that have been put in order.
@@ -295,7 +327,7 @@ impl Replies {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.len() - self.sent >= self.bytes_max || self.held_bytes >= self.bytes_max * 4
+        self.bytes.len() - self.sent >= self.bytes_max || self.pending().1 >= self.bytes_max * 4
     }
 
     /// Whether it is the client that holds things up.

@@ -285,7 +285,7 @@ impl Session {
 
     #[inline]
     pub(super) fn can_take_command(&self) -> bool {
-        let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
+        let is_full = self.replies.is_full() || self.replies.pending().0 >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
         let follows_diverted =
             self.is_diverted && (self.awaits_fences || !(self.is_settled() || self.deciding.is_opening));
@@ -295,6 +295,9 @@ impl Session {
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
         (self.wake_at, self.command_offset, self.is_waiting_here) = Default::default();
         self.turn_began_at = now.uptime;
+        // A cluster port forwards little, and remembers the keys of only so many awaited replies.
+        let may_pile_up = self.replies.awaited_count() > 0 && !self.is_on_cluster_port();
+        self.replies.spare_bytes = if may_pile_up { self.service.spare_reply_bytes() } else { 0 };
         self.check_presence(now);
         self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);
         self.waited_since = self.deadline.begin_turn(now.uptime);

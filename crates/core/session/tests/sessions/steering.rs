@@ -99,3 +99,51 @@ fn a_floor_that_is_folded_into_the_base_is_still_needed() {
     world.isolate(server);
     assert_eq!(world.run(client, "GET {t}0"), "-BEHIND");
 }
+
+#[test]
+fn an_element_is_enqueued_only_where_the_cells_earlier_writes_to_its_tag_are() {
+    for push in ["SADD {t}queue 1", "ZADD {t}queue 1 1", "RPUSH {t}queue 1"] {
+        let (mut world, [depot, server, other]) = settle();
+        world.hold_answers(server, depot, LATE);
+        assert_eq!(world.run_at(depot, "GET {t}old; INCR {t}job"), "1; 1");
+        assert_eq!(world.run_at(depot, "INCR {t}steered"), "1");
+        assert_eq!(world.run_at(other, "GET {t}steered"), "1");
+        world.pass(Duration::from_secs(3));
+        assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+        let client = world.connect(depot);
+        world.send(client, push);
+        world.pass(LATE);
+        for home in [server, other] {
+            assert_ne!(world.run_at(home, "EXISTS {t}queue; EXISTS {t}steered"), "1; 0", "{push} at {home}");
+        }
+        world.replicate(other, server);
+        world.replicate(server, other);
+        assert_eq!(world.receive(client, 1), "1");
+    }
+}
+
+#[test]
+fn an_element_does_not_overtake_a_write_to_its_tag_in_the_same_pipeline() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    let client = world.connect(depot);
+    world.send(client, "INCR {t}job");
+    world.pass(LATE / 8);
+    world.send(client, "SADD {t}queue 1");
+    world.pass(LATE / 2);
+    assert_ne!(world.run_at(other, "EXISTS {t}queue; EXISTS {t}job"), "1; 0");
+    assert_eq!(world.receive(client, 2), "1; 1");
+}
+
+#[test]
+fn a_connection_goes_on_at_other_homes_while_its_first_reply_is_late() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE * 3);
+    let client = world.connect(depot);
+    world.send(client, "INCR {t}old");
+    world.pass(LATE / 2);
+    world.send(client, &["INCR {t}new"; 3000].join(";"));
+    world.pass(LATE * 2);
+    assert_eq!([world.take(client), world.run_at(other, "GET {t}new")], ["", "3000"]);
+    assert!(world.receive(client, 3001).starts_with("2; 1; 2; 3"));
+}

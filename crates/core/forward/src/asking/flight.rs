@@ -1,0 +1,118 @@
+//! The requests that a session has sent since it last had none unanswered.
+//!
+//! Those at one replica are a *leg*, which that replica knows by its id, and sends back together. A late home thus holds up
+//! only the session's next request for that home.
+
+use smallvec::SmallVec;
+
+use super::peers::PeerIndex;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    /// Further requests may join it.
+    #[default]
+    Open,
+    /// Some of it has come back or may, so nothing follows until all of it has landed.
+    Closed,
+}
+
+#[derive(Debug)]
+struct Leg {
+    peer: PeerIndex,
+    id: u32,
+    unanswered_count: u32,
+    /// It is closed once its replica has been told to send it back.
+    state: State,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Flight {
+    pub stream: usize,
+    pub unanswered_count: usize,
+    pub has_detour: bool,
+    state: State,
+    has_withdrawn: bool,
+    legs: SmallVec<[Leg; 8]>,
+}
+
+impl Flight {
+    #[inline]
+    pub fn on(stream: usize) -> Self {
+        Self { stream, ..Self::default() }
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerIndex> {
+        self.legs.iter().map(|leg| leg.peer)
+    }
+
+    #[inline]
+    pub fn is_only_at(&self, peer: PeerIndex) -> bool {
+        matches!(&self.legs[..], [leg] if leg.peer == peer)
+    }
+
+    #[inline]
+    pub fn is_open_at(&self, peer: PeerIndex) -> bool {
+        let is_in_the_way = |leg: &Leg| leg.peer == peer && leg.state == State::Closed && leg.unanswered_count > 0;
+        self.state == State::Open && !(self.has_withdrawn && self.legs.iter().any(is_in_the_way))
+    }
+
+    /// Whether any of it has come back or may have been given up.
+    #[inline]
+    pub fn was_disturbed(&self) -> bool {
+        self.state == State::Closed || self.has_withdrawn
+    }
+
+    /// Counts a request that leaves, and returns the id of its leg.
+    #[inline]
+    pub fn join(&mut self, peer: PeerIndex, last_id: &mut u32) -> u32 {
+        let mut new = || {
+            *last_id = last_id.wrapping_add(1);
+            Leg { peer, id: *last_id, unanswered_count: 0, state: State::Open }
+        };
+        let index = self.legs.iter().position(|leg| leg.peer == peer).unwrap_or_else(|| {
+            self.legs.push(new());
+            self.legs.len() - 1
+        });
+        let leg = &mut self.legs[index];
+        if leg.state == State::Closed {
+            assert_eq!(leg.unanswered_count, 0, "nothing follows a withdrawn request until that has landed");
+            *leg = new();
+        }
+        leg.unanswered_count += 1;
+        self.unanswered_count += 1;
+        leg.id
+    }
+
+    #[inline]
+    pub fn land(&mut self, peer: PeerIndex) {
+        self.leg(peer).expect("a request under way has a leg").unanswered_count -= 1;
+        self.unanswered_count -= 1;
+    }
+
+    /// A request has come back unrun. Unless that was asked for, the session's routes have changed.
+    pub fn note_return(&mut self, peer: PeerIndex) {
+        if self.leg(peer).is_none_or(|leg| leg.state == State::Open) {
+            self.state = State::Closed;
+        }
+    }
+
+    pub fn close(&mut self) {
+        if self.unanswered_count > 0 {
+            self.state = State::Closed;
+        }
+    }
+
+    /// Closes a leg, and returns its id unless there is nothing to tell its replica.
+    pub fn withdraw_from(&mut self, peer: PeerIndex) -> Option<u32> {
+        let leg = self.leg(peer).filter(|leg| leg.state == State::Open && leg.unanswered_count > 0)?;
+        leg.state = State::Closed;
+        let id = leg.id;
+        self.has_withdrawn = true;
+        Some(id)
+    }
+
+    #[inline]
+    fn leg(&mut self, peer: PeerIndex) -> Option<&mut Leg> {
+        self.legs.iter_mut().find(|leg| leg.peer == peer)
+    }
+}
