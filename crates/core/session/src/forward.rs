@@ -101,7 +101,10 @@ impl cellmesh_forward::Work for Work {
 
     fn is_slow_to_start(&self) -> bool {
         // This is asked of every write, so only one with that word is parsed.
-        let may_name_stock = |request: &Blob| request.windows(6).take(24).any(|it| it.eq_ignore_ascii_case(b"stock."));
+        let may_name_stock = |request: &Blob| {
+            let start = &request[..request.len().min(30)];
+            memchr::memchr(b'.', start).is_some_and(|at| at >= 5 && start[at - 5..at].eq_ignore_ascii_case(b"stock"))
+        };
         !matches!(self, Self::Command(request) if !may_name_stock(request))
             && self.commands().any(|(command, _)| command.is_of_stock())
     }

@@ -101,9 +101,8 @@ struct Stream {
     needs: RangeMap<Border, u64>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub(super) enum Sent<W> {
-    Request(Request<W>),
+    Request(Box<Request<W>>),
     /// For a round of the check of the range that starts there.
     Probe(Position, u64),
     /// It was given up, and keeps its number in case the answer still comes. A write has its fences, and whether it is a sum.
@@ -205,7 +204,7 @@ impl<W: Work> LinkForwarder<W> {
     #[inline]
     pub fn send(
         &mut self,
-        mut request: Request<W>,
+        mut request: Box<Request<W>>,
         (stream, flight): (usize, u32),
         is_spared: bool,
         user: Option<&dyn Login>,
@@ -406,12 +405,12 @@ impl<W: Work> LinkForwarder<W> {
     pub fn requests(&mut self) -> impl Iterator<Item = &mut Request<W>> {
         self.sent
             .iter_mut()
-            .filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(request) } else { None })
+            .filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(&mut **request) } else { None })
     }
 
     /// The same, only to look at.
     pub fn peek_requests(&self) -> impl Iterator<Item = &Request<W>> {
-        self.sent.iter().filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(request) } else { None })
+        self.sent.iter().filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(&**request) } else { None })
     }
 
     /// Expects no answer to these asks, fences the writes among them, and returns their requests in order.
@@ -420,7 +419,7 @@ impl<W: Work> LinkForwarder<W> {
         is_chosen: impl Fn(&Sent<W>) -> bool,
         (peer, fences, config): (PeerIndex, &mut Fences, &Config),
         now: Duration,
-    ) -> Vec<Request<W>> {
+    ) -> Vec<Box<Request<W>>> {
         self.seal(config, now);
         let chosen = self.sent.iter_mut().filter(|(_, sent)| !matches!(sent, Sent::Abandoned(..)) && is_chosen(sent));
         let requests = chosen.filter_map(|(number, sent)| {
@@ -450,5 +449,5 @@ impl<W: Work> LinkForwarder<W> {
 #[inline]
 fn find<'a, W>(sent: &'a Slab<Sent<W>>, watched: &Watched) -> Option<&'a Request<W>> {
     let Sent::Request(request) = sent.get(watched.number)? else { return None };
-    Some(request).filter(|it| (it.order, it.sent_at) == (watched.order, watched.sent_at))
+    Some(&**request).filter(|it| (it.order, it.sent_at) == (watched.order, watched.sent_at))
 }

@@ -237,7 +237,12 @@ impl<W: Work> Destinations<W> {
     }
 
     /// Expects no answer to these asks, and returns their requests in order.
-    pub fn abandon(&mut self, peer: PeerIndex, is_chosen: impl Fn(&Sent<W>) -> bool, now: Duration) -> Vec<Request<W>> {
+    pub fn abandon(
+        &mut self,
+        peer: PeerIndex,
+        is_chosen: impl Fn(&Sent<W>) -> bool,
+        now: Duration,
+    ) -> Vec<Box<Request<W>>> {
         let Remote { link, silent_link, .. } = &mut self.list[peer];
         let link = link.as_mut().or(silent_link.as_mut());
         let requests =

@@ -49,7 +49,7 @@ impl Course {
     }
 }
 
-/// A job of one session.
+/// A job of one session. It changes hands six times, so it is boxed.
 pub(super) struct Request<W> {
     pub job: Job<W>,
     pub session: SessionId,
@@ -114,7 +114,7 @@ pub(super) struct Session<W> {
     user: Arc<dyn Login>,
     pub mailbox: Arc<Mailbox>,
     /// The requests that have yet to leave, in order.
-    pub queue: VecDeque<Request<W>>,
+    pub queue: VecDeque<Box<Request<W>>>,
     /// What goes to the mailbox when the router is unlocked.
     pub outcomes: Vec<(Ticket, Outcome)>,
     /// Where it may have seen more than any cell in reach has.
@@ -211,11 +211,11 @@ impl<W: Work> Session<W> {
     #[inline]
     pub fn send(
         &mut self,
-        mut request: Request<W>,
+        mut request: Box<Request<W>>,
         routes: &mut Routes,
         peers: &mut Destinations<W>,
         now: Duration,
-    ) -> Option<Request<W>> {
+    ) -> Option<Box<Request<W>>> {
         let is_lost = |part: &Arc<LostPart>| part.concerns(&request.job.places(), request.job.work.is_walk());
         if self.has_given_up || self.lost.iter().any(is_lost) {
             self.fail(&request, if self.has_given_up { Failure::Behind } else { Failure::OutOfReach });
@@ -423,7 +423,12 @@ impl<W: Work> Session<W> {
     }
 
     /// Sends a request for a named cell. Returns it if that cell is being dialed.
-    pub fn ask(&mut self, request: Request<W>, peers: &mut Destinations<W>, now: Duration) -> Option<Request<W>> {
+    pub fn ask(
+        &mut self,
+        request: Box<Request<W>>,
+        peers: &mut Destinations<W>,
+        now: Duration,
+    ) -> Option<Box<Request<W>>> {
         let Goal::Ask(cell) = &request.job.goal else { return None };
         let (peer, stream) = (peers.index_of(cell), request.bound_stream().unwrap_or(QUESTION_STREAM));
         if request.job.work.is_bid() {
@@ -500,7 +505,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Queues a request that did not run, in its old place.
-    pub fn put_back(&mut self, mut request: Request<W>) {
+    pub fn put_back(&mut self, mut request: Box<Request<W>>) {
         self.flight.note_return(request.peer);
         request.has_come_back = true;
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
@@ -509,7 +514,7 @@ impl<W: Work> Session<W> {
     /// Takes a request that its replica had no time for. One that was only late in a pipeline that moves is sent again.
     /// Otherwise it is refused, with all behind it that has not started, unless its wait has run out anyway. What is behind
     /// it may then be its client's next pipeline.
-    pub fn handle_overload(&mut self, request: Request<W>, peers: &mut Destinations<W>) {
+    pub fn handle_overload(&mut self, request: Box<Request<W>>, peers: &mut Destinations<W>) {
         if !request.may_wait {
             return self.fail(&request, Failure::Behind);
         }

@@ -321,8 +321,8 @@ impl<W: Work> Router<W> {
     }
 
     /// Ends the writes among these requests, whose answers are no longer expected, and has the reads sent again.
-    pub(super) fn retry_or_fail(&mut self, unanswered: Vec<Request<W>>) {
-        let mut later_writes = BTreeMap::<SessionId, Vec<Request<W>>>::new();
+    pub(super) fn retry_or_fail(&mut self, unanswered: Vec<Box<Request<W>>>) {
+        let mut later_writes = BTreeMap::<SessionId, Vec<Box<Request<W>>>>::new();
         for request in unanswered.into_iter().rev() {
             let Some(session) = self.sessions.land(&request) else { continue };
             let later = later_writes.entry(request.session).or_default();

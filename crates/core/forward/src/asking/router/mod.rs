@@ -139,7 +139,7 @@ impl<W: Work> Router<W> {
         &mut self,
         cell: &CellId,
         items: Vec<(Item, Blob)>,
-        answered: &mut Vec<Request<W>>,
+        answered: &mut Vec<Box<Request<W>>>,
         now: Now,
     ) -> Result<(), WireError> {
         let (peer, mut result) = (self.peers.index_of(cell), Ok(()));
@@ -351,10 +351,10 @@ impl<W: Work> Router<W> {
     fn handle_reply(
         &mut self,
         peer: PeerIndex,
-        mut request: Request<W>,
+        mut request: Box<Request<W>>,
         (answer, reply): (Answer, Blob),
         now: Duration,
-    ) -> Result<Option<Request<W>>, WireError> {
+    ) -> Result<Option<Box<Request<W>>>, WireError> {
         let (stamp, mut written) = (self.peers.stamp, None);
         if let Answer::Done { dot: Some(dot), .. } = answer {
             match request.job.work.is_walk() {
