@@ -1,8 +1,5 @@
 # Floors for keys, and steering each request
 
-**Not on main.** The code is [a patch](alternatives/floors-for-keys.patch), which `git apply --3way` takes. It gives the gain that was wanted, but costs a forwarding
-cell more, deletes less than planned, and has had too few seeds. [What is left](#what-is-left) lists the steps. Its checks and its yardstick are on main.
-
 ## Problem
 
 Among 40 depots some always limp. Replies leave in order, so a connection runs at its slowest home's pace, and a storm refused up to 47% of requests while the core used a
