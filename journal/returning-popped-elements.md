@@ -29,6 +29,15 @@ Only the last was built.
 The leader asked the client's cell first in every case. A ship whose link broke at its pop was asked only on its return. If the slot had moved by then, no home could vouch for the unconfirmed pop, and the element was lost.
 A pop that was never confirmed has never been answered, so the leader now returns it without asking.
 
+## Pops that do not wait
+
+They were at first left out, since `UNCERTAIN` is true of them. But no client can mend that: it does not know which element it has lost.
+At round trips of 1.4 s a home that has thawed needs one round trip for the lease and one for the copy, which is all of a request's time. So its `LPOP` ran, got `UNCERTAIN` and lost the element, 4 times of 4.
+
+They now have claims too, and `SPOP` is undone by `SADD`. Making each a task, as a waiting pop is, would have run a pipeline of pops one by one.
+So the claim lies with the reply's place in the connection's queue, and is settled once no error can stand in for that reply.
+The answer stays `UNCERTAIN`, and later writes of the session are still fenced behind the pop. The test is `a_thawed_home_on_long_links_…`.
+
 ## Numbers
 
 | | 0.7.0 | now |

@@ -145,7 +145,7 @@ impl cellmesh_forward::Work for Work {
     }
 
     fn is_undone_if_given_up(&self) -> bool {
-        self.script().is_some_and(|script| script.claim().is_some())
+        self.script().is_some_and(|script| script.claim().is_some()) && self.is_waiting_pop()
     }
 
     fn enqueues(&self) -> bool {

@@ -86,47 +86,67 @@ impl Look {
 pub struct Undoing {
     /// Where they were.
     pub key: Blob,
-    /// Whether they came from the right end of a list.
-    is_right: bool,
+    source: Source,
     /// In the order in which they were taken, each with its score if it had one.
     pub elements: Vec<(Blob, Option<Blob>)>,
+}
+
+/// What a pop has taken its elements from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Source {
+    LeftEnd,
+    RightEnd,
+    /// A set, or with scores a sorted set.
+    Members,
 }
 
 impl Undoing {
     /// A command for each element. A member that has been added again meanwhile keeps its new score.
     pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
-        self.elements.iter().map(|(element, score)| match score {
-            Some(score) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
-            None => vec![if self.is_right { &b"rpush"[..] } else { b"lpush" }, &self.key, element],
+        self.elements.iter().map(|(element, score)| match (score, self.source) {
+            (Some(score), _) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
+            (None, Source::Members) => vec![&b"sadd"[..], &self.key, element],
+            (None, Source::LeftEnd) => vec![&b"lpush"[..], &self.key, element],
+            (None, Source::RightEnd) => vec![&b"rpush"[..], &self.key, element],
         })
     }
 }
 
 impl Command {
-    /// Whether it is a pop that waits, and leaves its elements nowhere but in its reply.
+    /// Whether it is a pop that leaves its elements nowhere but in its reply.
     #[inline]
     pub fn can_be_undone(&self) -> bool {
-        matches!(self.name, "blpop" | "brpop" | "blmpop" | "bzpopmin" | "bzpopmax" | "bzmpop")
+        let name = self.name.trim_start_matches('b');
+        matches!(name, "lpop" | "rpop" | "lmpop" | "spop" | "zpopmin" | "zpopmax" | "zmpop")
     }
 
     /// For such a pop that has found something: what puts that back.
     pub fn undoing(&self, args: &[&[u8]], reply: &Reply) -> Option<Undoing> {
-        let element = |parts: &[Reply]| match parts {
-            [member, Reply::Double(score)] => Some((Blob::new(member.as_bytes()?), Some(format!("{score:e}").into()))),
-            [element] => Some((Blob::new(element.as_bytes()?), None)),
-            _ => None,
-        };
-        let (key, rest) = reply.as_list().filter(|_| self.can_be_undone())?.split_first()?;
-        let elements = match rest {
-            [Reply::Array(many)] => many
-                .iter()
-                .map(|it| element(it.as_list().unwrap_or(std::slice::from_ref(it))))
-                .collect::<Option<_>>()?,
-            one => vec![element(one)?],
-        };
+        fn gather(reply: &Reply, elements: &mut Vec<(Blob, Option<Blob>)>) {
+            match reply {
+                Reply::Bulk(element) => elements.push((Blob::new(element), None)),
+                Reply::Double(score) => {
+                    elements.last_mut().into_iter().for_each(|(_, its)| *its = Some(format!("{score:e}").into()));
+                }
+                Reply::Pairs(pairs) => pairs.iter().flat_map(|(a, b)| [a, b]).for_each(|it| gather(it, elements)),
+                other => other.as_list().into_iter().flatten().for_each(|it| gather(it, elements)),
+            }
+        }
+        self.can_be_undone().then_some(())?;
+        let (mut elements, is_multi) = (Vec::new(), self.name.ends_with("mpop"));
+        gather(reply, &mut elements);
+        elements.first()?;
+        // One that may have several keys says first which it has taken from.
+        let key = if is_multi || self.may_block() { elements.remove(0).0 } else { Blob::new(args[1]) };
         let end = || args.get(self.key_positions(args).last()? + 1);
-        let is_right = self.name == "brpop" || (self.name == "blmpop" && end()?.eq_ignore_ascii_case(b"right"));
-        Some(Undoing { key: Blob::new(key.as_bytes()?), is_right, elements })
+        let source = match self.group() {
+            "list" if self.name.ends_with("rpop") || (is_multi && end()?.eq_ignore_ascii_case(b"right")) => {
+                Source::RightEnd
+            }
+            "list" => Source::LeftEnd,
+            _ => Source::Members,
+        };
+        Some(Undoing { key, source, elements })
     }
 
     /// How the command waits, if it does and its arguments are right so far. `args` starts with its name, and fits its arity.

@@ -12,14 +12,13 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now, protocol};
-use cellmesh_types::{Command, Look};
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_types::Command;
 
 use super::deadline::PAUSE;
 use super::{Ending, Port, Session};
 use crate::forward::{Failure, Job, Outcome};
-use crate::leaders::is_unconfirmed;
-use crate::work::{Claim, Step, Work};
+use crate::work::{Claim, Taken};
 
 /// A look that is refused is made again for this long. Even a home that is cut off decides again sooner.
 const CHANGE_TIME_MAX: Duration = Duration::from_secs(7);
@@ -48,28 +47,21 @@ pub(super) struct Resends {
 
 /// Makes one look. A pop that is decided has a [`Claim`], so that its elements go back unless they are in the reply.
 pub(super) async fn take(command: &Command, mut job: Job, port: &Port) -> Result<Blob, Failure> {
-    let (executor, began_at) = (&port.service.executor, port.now());
-    let can_claim = command.can_be_undone() && executor.replica.allows(protocol::V8);
-    let claim = match &mut job.work {
-        Work::Script(script) if can_claim && script.decided_at.is_some() => {
-            let claim = Claim::open(executor.clone(), &job.positions, began_at);
-            script.steps.push(Step::Claim(claim.ticket));
-            claim
-        }
-        _ => return port.run(job).await.into_reply(),
+    let began_at = port.now();
+    let Some(claim) = Claim::open(&port.service.executor, (command, &mut job), began_at) else {
+        return port.run(job).await.into_reply();
     };
     let reply = port.run(job).await.into_reply();
-    let is_given = match &reply {
-        Ok(reply) if is_unconfirmed(reply) => false,
-        Ok(reply) if reply.starts_with(b"-") || Look::is_nil(reply) => true,
+    let is_given = match Claim::judge(&reply) {
+        Taken::Nothing => true,
         // A client that closes its side right after its request may still read, as `nc` does.
-        Ok(_) => {
+        Taken::InReply => {
             port.outcomes_saved().await.is_ok() && !(port.is_deserted() && port.now().uptime >= began_at.uptime + PAUSE)
         }
-        Err(failure) => !failure.to_string().starts_with("UNCERTAIN"),
+        Taken::Unknown => false,
     };
     if !is_given {
-        return Err(RETURNED.to_owned().into());
+        return Err(if command.may_block() { RETURNED.to_owned().into() } else { Failure::Uncertain });
     }
     claim.settle();
     reply

@@ -18,6 +18,7 @@ use super::unsaved::{Basis, StandIns, Unsaved};
 use crate::Service;
 use crate::forward::Failure;
 use crate::refusals::ErrorCounts;
+use crate::work::{Claim, Taken};
 
 const FIRST_READ_WINDOW: usize = 4;
 /// What a reply's first line may take beyond the estimate of its size.
@@ -42,6 +43,11 @@ pub(crate) struct Replies {
     /// Replies that other cells still owe, from number `first_awaited` on.
     awaited: VecDeque<Awaited>,
     first_awaited: u64,
+    /// The claims of the pops among those, by their numbers.
+    open_claims: VecDeque<(u64, Claim)>,
+    /// Those whose elements are in replies that an error may yet stand in for, each with the place in the log that it waits for.
+    unsaved_claims: Vec<(Lsn, Claim)>,
+    gives_elements: bool,
     /// How many bytes have been removed from the start of `bytes`.
     removed_bytes: u64,
     /// The bytes inside `awaited`.
@@ -94,6 +100,9 @@ impl Replies {
             lsn,
             awaited,
             first_awaited: 0,
+            open_claims: VecDeque::new(),
+            unsaved_claims: Vec::new(),
+            gives_elements: true,
             removed_bytes: 0,
             held_bytes: 0,
             unanswered_count: 0,
@@ -174,6 +183,17 @@ impl Replies {
         self.first_awaited + self.awaited.len() as u64 - 1
     }
 
+    /// The reply that next gets a place is that of a pop with this claim.
+    pub fn claim_next(&mut self, claim: Option<Claim>) {
+        let number = self.awaited_numbers().end;
+        self.open_claims.extend(claim.map(|claim| (number, claim)));
+    }
+
+    /// Has no awaited reply give an element, since its client has gone.
+    pub fn disown_pops(&mut self) {
+        self.gives_elements = false;
+    }
+
     /// Takes a part that may leave once the log is synced up to `lsn`, unless its reply has been given up.
     pub fn fill(&mut self, number: u64, index: usize, part: Part, lsn: Lsn) {
         let Some(place) = number.checked_sub(self.first_awaited) else { return };
@@ -198,7 +218,16 @@ impl Replies {
 
     /// Makes the first awaited reply, from what has come of it.
     #[inline]
-    fn put_in_order(&mut self, Awaited { basis, parts, join, protocol, following, unsaved, held_bytes, .. }: Awaited) {
+    fn put_in_order(&mut self, awaited: Awaited) {
+        let Awaited { basis, mut parts, join, protocol, following, unsaved, held_bytes, .. } = awaited;
+        if let Some((_, claim)) = self.open_claims.pop_front_if(|(number, _)| *number == self.first_awaited) {
+            match parts[0].as_ref().map_or(Taken::Unknown, Claim::judge) {
+                Taken::Nothing => claim.settle(),
+                Taken::InReply if self.gives_elements => self.unsaved_claims.push((basis.lsn, claim)),
+                Taken::InReply => parts[0] = None,
+                Taken::Unknown => {}
+            }
+        }
         self.first_awaited += 1;
         self.held_bytes -= held_bytes;
         let before = self.bytes.len();
@@ -223,6 +252,8 @@ impl Replies {
     /// Lets the replies go that are in order. One that waits for the log becomes an error.
     pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns, protocol: Protocol) {
         let made_bytes = self.made_bytes();
+        self.settle_claims(synced);
+        self.unsaved_claims.clear();
         std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, errors, protocol, &self.errors);
         self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
         self.released = self.bytes.len();
@@ -249,6 +280,13 @@ impl Replies {
             self.released = gate.end;
         }
         self.unsaved.forget_before(self.released);
+        if !self.unsaved_claims.is_empty() {
+            self.settle_claims(synced);
+        }
+    }
+
+    fn settle_claims(&mut self, synced: Lsn) {
+        self.unsaved_claims.extract_if(.., |(lsn, _)| *lsn <= synced).for_each(|(_, claim)| claim.settle());
     }
 
     /// What may go now, of the first `free_bytes` that were ever made.

@@ -116,6 +116,7 @@ impl Session {
 
     pub(super) fn abandon(&mut self) {
         (self.presence, self.is_closing) = (Presence::HasGivenUp, true);
+        self.replies.disown_pops();
         self.service.forwarder.post(Letter::Withdraw(self.id));
     }
 

@@ -1,4 +1,4 @@
-//! What a cell knows of its clients' waiting pops, for the leaders that keep [pledges](crate::leaders::Returns) of their elements.
+//! What a cell knows of its clients' pops, for the leaders that keep [pledges](crate::leaders::Returns) of their elements.
 //!
 //! Each look has a *claim*. One that may have taken something which no client was given becomes an *orphan*, and is noted on disk.
 //! Of all others nothing is kept, so a claim that is neither open nor an orphan was given to its client.
@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
+use cellmesh_crdt::{Blob, CellId, Now, Position, probe, protocol};
 use cellmesh_replica::{Lsn, Note, Refusal};
+use cellmesh_types::{Command, Look};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::{Executor, Ran, Stop};
+use super::{Executor, Ran, Step, Stop, Work};
+use crate::forward::{Failure, Job};
+use crate::leaders::is_unconfirmed;
 use crate::wire::{Fate, Ticket};
 
 /// They read as notes of tokens whose user has no name, and so are deleted when those are.
@@ -25,20 +28,45 @@ pub(crate) struct Claims {
     pub uncalled: Mutex<BTreeSet<CellId>>,
 }
 
-/// One look of a waiting pop. It becomes an orphan if it is dropped.
+/// A pop, or one look of one that waits. It becomes an orphan if it is dropped.
 pub(crate) struct Claim {
     executor: Arc<Executor>,
-    pub ticket: Ticket,
+    ticket: Ticket,
     positions: SmallVec<[Position; 2]>,
     made_at: Now,
     is_settled: bool,
 }
 
+/// What a pop has taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Taken {
+    Nothing,
+    InReply,
+    Unknown,
+}
+
 impl Claim {
-    pub fn open(executor: Arc<Executor>, positions: &[Position], now: Now) -> Self {
-        let ticket = executor.tokens.new_ticket();
-        executor.claims.unsaved.lock().insert(ticket, Fate::Open);
-        Self { executor, ticket, positions: positions.into(), made_at: now, is_settled: false }
+    /// Gives a command's job a claim, if it is a pop that a leader decides.
+    #[inline]
+    pub fn open(executor: &Arc<Executor>, (command, job): (&Command, &mut Job), now: Now) -> Option<Self> {
+        let Work::Script(script) = &mut job.work else { return None };
+        (script.decided_at.is_some() && command.can_be_undone() && executor.replica.allows(protocol::V8)).then(|| {
+            let (executor, ticket, positions) = (executor.clone(), executor.tokens.new_ticket(), job.positions.clone());
+            executor.claims.unsaved.lock().insert(ticket, Fate::Open);
+            script.steps.push(Step::Claim(ticket));
+            Self { executor, ticket, positions, made_at: now, is_settled: false }
+        })
+    }
+
+    /// What this outcome of its job says of the elements.
+    pub fn judge(reply: &Result<Blob, Failure>) -> Taken {
+        match reply {
+            Ok(reply) if is_unconfirmed(reply) => Taken::Unknown,
+            Ok(reply) if reply.starts_with(b"-") || Look::is_nil(reply) => Taken::Nothing,
+            Ok(_) => Taken::InReply,
+            Err(failure) if failure.to_string().starts_with("UNCERTAIN") => Taken::Unknown,
+            Err(_) => Taken::Nothing,
+        }
     }
 
     /// Its client gets what it has taken, if it has taken anything.
@@ -47,7 +75,7 @@ impl Claim {
     }
 
     fn save_orphan(&self) -> Result<Lsn, Refusal> {
-        probe!("session: a waiting pop is an orphan");
+        probe!("session: a pop is an orphan");
         let (executor, view) = (&self.executor, self.executor.view.load());
         let ranges = view.map.iter().flat_map(|map| self.positions.iter().map(|at| map.range_at(*at)));
         let homes = ranges.flat_map(|range| range.active_homes()).filter(|_| executor.is_field());

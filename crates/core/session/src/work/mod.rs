@@ -29,7 +29,7 @@ use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage, Source};
-pub(crate) use claims::{Claim, Claims};
+pub(crate) use claims::{Claim, Claims, Taken};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use parking::{Attendant, Parking};
 pub(crate) use programs::Program;

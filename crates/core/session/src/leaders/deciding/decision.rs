@@ -1,5 +1,5 @@
 //! A decision's reply waits until a second home has it on disk, and leaves only if the lease has held up to then.
-//! A waiting pop whose lease has not may still be cleared by the homes, as a [doubt](super::doubts).
+//! A pop whose lease has not may still be cleared by the homes, as a [doubt](super::doubts).
 //!
 //! So the next leader hears of every decision that was confirmed, however this one ends, and however long it was held up.
 //! Work that writes nothing may show an earlier decision, and then waits in the same way.

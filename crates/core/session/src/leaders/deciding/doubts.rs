@@ -3,7 +3,7 @@
 //! That is noted in the decision's own record. A doubt may outlast its lease or its cell's run. Then the other homes are asked, and it ends once
 //! all have the write and none has made a *rival*: a decision on one of its keys, of which neither saw the other. With a rival it stays for good.
 //!
-//! A waiting pop with no token has a doubt too, in memory only. If its lease is lost, its reply waits for the homes' verdict, so that its element keeps its turn.
+//! A pop with no token has a doubt too, in memory only. If its lease is lost, its reply waits for the homes' verdict, so that its element keeps its turn.
 //!
 //! So a leader notes its decisions' keys, unless every other home has promised it the lease and said that it has no doubt there.
 
@@ -217,7 +217,7 @@ impl Executor {
         &self,
         mandate: &mut Mandate,
         (origin, token): (&CellId, Option<&Token>),
-        is_waiting: bool,
+        is_pop: bool,
         now: Now,
     ) {
         let view = self.view.load();
@@ -258,7 +258,7 @@ impl Executor {
                 minutes.noted.push((seat.clone(), stretch));
             }
         }
-        if token.is_none() && !is_waiting {
+        if token.is_none() && !is_pop {
             return;
         }
         let seen = mandate.seats.iter().map(|(_, key)| (Position::of(key), seen_in(&span_of(key)))).collect();

@@ -1,4 +1,4 @@
-//! A leader keeps what a waiting pop has taken as a *pledge*, in the pop's own record, until it knows that a client has been given that.
+//! A leader keeps what a pop has taken as a *pledge*, in the pop's own record, until it knows that a client has been given that.
 //!
 //! So an answer may be late or lost, and the leader may crash. [`Returns`](super::Returns) settles the pledges.
 

@@ -1,9 +1,22 @@
-//! What a waiting pop has taken goes to its client or back to its queue, and never to two.
+//! What a pop has taken goes to its client or back to its queue, and never to two.
 
 use super::*;
 
 const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
 const RANKED: &str = "ZADD {q} 0 old 0.1 a 2 b 3 c inf d; ZPOPMIN {q}";
+const SET: &str = "SADD {q} old; SPOP {q}; SADD {q} a b c d";
+/// What fills a key, what shows it, and its pops.
+const KINDS: [(&str, &str, &[&str]); 5] = [
+    (
+        LIST,
+        "LRANGE {q} 0 -1",
+        &["BLPOP {q}none {q} 0", "BRPOP {q} 0", "BLMPOP 0 1 {q} LEFT COUNT 3", "BLMPOP 0 1 {q} right COUNT 9"],
+    ),
+    (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &["BZPOPMIN {q} 0", "BZPOPMAX {q} 0", "BZMPOP 0 2 {q}none {q} MAX COUNT 9"]),
+    (LIST, "LRANGE {q} 0 -1", &["LPOP {q}", "RPOP {q} 2", "LMPOP 2 {q}none {q} RIGHT COUNT 3"]),
+    (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &["ZPOPMIN {q}", "ZPOPMAX {q} 3", "ZMPOP 1 {q} MIN COUNT 2"]),
+    (SET, "SMEMBERS {q}", &["SPOP {q}", "SPOP {q} 9"]),
+];
 
 /// Gives a world in which these commands have run, and the homes of `{q}`.
 fn filled(commands: &str) -> (World, [&'static str; 3]) {
@@ -40,11 +53,7 @@ fn pledge_count(world: &World, cell: &str) -> usize {
 
 #[test]
 fn each_kind_of_pop_is_undone_exactly_if_its_client_hangs_up_before_the_answer() {
-    let of_lists =
-        ["BLPOP {q}none {q} 0", "BRPOP {q} 0", "BLMPOP 0 1 {q} LEFT COUNT 3", "BLMPOP 0 1 {q} right COUNT 9"];
-    let of_ranked = ["BZPOPMIN {q} 0", "BZPOPMAX {q} 0", "BZMPOP 0 2 {q}none {q} MAX COUNT 9"];
-    let kinds = [(LIST, "LRANGE {q} 0 -1", &of_lists[..]), (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &of_ranked)];
-    for (fill, show, pops) in kinds {
+    for (fill, show, pops) in KINDS {
         let (mut world, [first, ..]) = filled(fill);
         let before = world.run_at(first, show);
         for pop in pops {
@@ -57,6 +66,39 @@ fn each_kind_of_pop_is_undone_exactly_if_its_client_hangs_up_before_the_answer()
         }
         assert_eq!(pledge_count(&world, first), 0);
     }
+}
+
+#[test]
+fn a_pipeline_of_pops_whose_answers_come_too_late_loses_nothing() {
+    for (fill, show, pops) in &KINDS[2..] {
+        let (mut world, [first, ..]) = filled(fill);
+        let before = world.run_at(first, show);
+        world.hold_answers(first, FIELD, SECOND * 3);
+        assert_eq!(world.run_at(FIELD, &[pops[0]; 3].join("; ")), ["-UNCERTAIN"; 3].join("; "));
+        world.pass(SECOND * 5);
+        assert_eq!(world.run_at(first, show), before, "{}", pops[0]);
+    }
+}
+
+#[test]
+fn a_thawed_home_on_long_links_loses_no_element_to_a_pop_that_it_cannot_confirm() {
+    let replies = [0, 500, 1000, 1500, 2000].map(|awake_ms| {
+        let (mut world, [first, second, _]) = filled(LIST);
+        for (one, other) in CORES.into_iter().cartesian_product(CORES).filter(|(one, other)| one != other) {
+            world.delay(one, other, SECOND * 7 / 10);
+        }
+        world.pass(SECOND * 10);
+        world.pause(first, SECOND * 5);
+        world.pass(SECOND * 5 + Duration::from_millis(awake_ms));
+        world.hold(first, TaskKind::Send, true);
+        let reply = world.run_at(first, "LPOP {q}");
+        world.hold(first, TaskKind::Send, false);
+        world.pass(SECOND * 15);
+        let left = if reply == "a" { "[b c d]" } else { "[a b c d]" };
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), left, "{reply} after {awake_ms} ms");
+        reply
+    });
+    assert!(replies.iter().any(|it| it == "-UNCERTAIN"), "{replies:?}");
 }
 
 #[test]
@@ -108,6 +150,12 @@ fn a_member_that_the_next_leader_has_given_does_not_go_back() {
     assert_eq!(world.run_at(second, "ZPOPMIN {q}"), "[a 0.1]");
     world.start_meshed(first);
     assert_eq!(world.run_at(second, "ZRANGE {q} 0 -1"), "[b c d]");
+
+    let (mut world, [first, second, _]) = filled(SET);
+    lose_uncopied(&mut world, first, "SPOP {q} 4");
+    let given = world.run_at(second, "SPOP {q}");
+    world.start_meshed(first);
+    assert_eq!(world.run_at(second, &format!("SCARD {{q}}; SISMEMBER {{q}} {given}")), "3; 0");
 }
 
 #[test]
@@ -193,14 +241,16 @@ fn an_element_whose_answer_has_never_left_goes_back_while_its_ship_is_dark() {
 
 #[test]
 fn a_pop_whose_own_disk_holds_back_its_reply_loses_nothing() {
-    let (mut world, [first, second, _]) = filled(LIST);
-    assert_eq!(world.run_at(second, "BLPOP {q} 0"), "[{q} a]");
-    world.stick_disk(second, true);
-    let client = start_pop(&mut world, second, first, "BLPOP {q} 0");
-    world.pass(SECOND * 4);
-    world.stick_disk(second, false);
-    let given = world.receive(client, 1);
-    world.pass(SECOND * 3);
-    let both = given + &world.run_at(first, "LRANGE {q} 0 -1");
-    assert_eq!(["b", "c", "d"].map(|element| both.matches(element).count()), [1; 3], "{both}");
+    for pop in ["BLPOP {q} 0", "LPOP {q}"] {
+        let (mut world, [first, second, _]) = filled(LIST);
+        assert_eq!(world.run_at(second, "BLPOP {q} 0"), "[{q} a]");
+        world.stick_disk(second, true);
+        let client = start_pop(&mut world, second, first, pop);
+        world.pass(SECOND * 4);
+        world.stick_disk(second, false);
+        let given = world.receive(client, 1);
+        world.pass(SECOND * 3);
+        let both = given + &world.run_at(first, "LRANGE {q} 0 -1");
+        assert_eq!(["b", "c", "d"].map(|element| both.matches(element).count()), [1; 3], "{both}");
+    }
 }
