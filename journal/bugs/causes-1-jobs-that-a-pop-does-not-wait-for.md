@@ -39,14 +39,28 @@ A model tester then found two holes in it:
 | `DEL` of a list with only parked ids gave 0, and destroyed 80 of them on real cells. A consumer that takes batches by `LRANGE` and `DEL` lost ids that it was never shown. | `DEL` and `UNLINK` spare them, as `LTRIM` does (`a_deletion_takes_no_parked_id`). The price is that a purged queue gets them back with their jobs, as it gets ids that had not arrived. `SET` and a deadline still remove them. |
 | An id that [went back to its queue](../returning-popped-elements.md) was a new push with no precedents, so it was later given without its job. | The pledge keeps them (`an_id_that_has_gone_back_…`). As with `LMOVE`, the new element stores only those that it names. |
 
+**Fix, for a ship that goes dark after the pop, and for pops at field cells.** Parking went by the news that the writer is dark, which comes seconds late, and cannot foresee a link that fails between the pop and the read.
+So a pop now gives an element only once its cell has merged the precedents. It fetches those that are in reach, and those of the next 16 elements at each end with them, or workers would share one round trip for each job.
+
+| step | what it showed |
+| --- | --- |
+| The leader only fetches the job. | A worker at the other home still read nil. A fetched key is in no other cell's reach. |
+| Its answer reports the fetched key as shown. | The same. A cell owes only what it was shown of a request's own keys. |
+| The leader merges the fetched key, as a worker's first write to it would. | It syncs to the other homes as any write. |
+
+A precedent that is neither in reach nor of a dark writer is waited for, since either news may be under way. After 10 s it counts as lost, once for each run, so that 600 lost jobs do not take 600 waits. That timer only ends a wait for what no cell is known to have.
+A field cell parks as a depot does. It is not told which other field cells are linked, so it parks their elements until the jobs are in its reach.
+
+The cost is that a slow link now holds up the pop, and the elements behind it, where it held up only that worker's read.
+
 **Still open.**
 
 - A ship that goes dark again in mid-backlog can leave an id of a set, a sorted set or a stream whose job is out of reach. They store no precedents.
-- So it can in a list, if the id is popped before the ship is found to be dark and read after that, at a field cell, or at a leader that does not hold the job's key.
+- So it can in a list, at a leader that does not hold the job's key.
 - A job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
-`an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_sorted_sets_id_is_not_popped_while_…` is expected to fail.
+`an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_popped_id_has_its_job_whenever_…` and `a_dark_ship_pops_no_id_…` show the wait. `a_sorted_sets_id_is_not_popped_while_…` and the two after it are expected to fail.
 `an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag` shows the limit.
 
 **[Judged again](../what-merges-define.md).** A job under another tag is a limit in the manual. The dark ship's cases stay open.

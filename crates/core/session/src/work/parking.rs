@@ -1,19 +1,20 @@
 //! [Parks](cellmesh_types::parked) the elements whose precedents have gone dark with their writer, and shows them again when they have come.
 //!
-//! A pop that meets such an element fails without a change. Its cell then parks them in a write of its own, and tries the command again.
+//! A pop that meets an element whose precedents are not [here](Whereabouts) fails without a change. Its cell then fetches them, or parks
+//! the element in a write of its own, and tries the command again. So a writer that goes dark after the pop takes no job with it.
 //! Every cell that has found parked elements in a list *watches* it, so they come back also if the cell that parked them does not.
 
 use std::collections::BTreeMap;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Dot, Key, Now, Position, Vector, probe, protocol};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Now, Position, Vector, probe, protocol};
 use cellmesh_forward::succession_at;
 use cellmesh_replica::{Access, Note, Refusal};
 use cellmesh_types::parked;
 use parking_lot::Mutex;
 
-use super::precedents::PRECEDENTS_MAX;
+use super::precedents::{PRECEDENTS_MAX, write_at};
 use super::{Executor, Work, encode_request};
 use crate::Service;
 use crate::forward::{Job, Outcome, Ticket};
@@ -26,11 +27,33 @@ const PAGE: usize = 1024;
 /// The time between two turns, and how many pages each takes.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAGES_PER_TURN: usize = 4;
+/// A pop that waits for a fetch has those for this many elements at each end go with it.
+const FETCHED_AHEAD: usize = 16;
+/// By then, word has come of a linked cell's write, or all know that the cell is dark.
+const NEWS_TIME: Duration = Duration::from_secs(10);
+const RUMORS_MAX: usize = 4096;
+
+/// Where a precedent is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Whereabouts {
+    /// Reads of this cell show it, or it is none of this cell's keys.
+    Here,
+    /// A cell in reach has it.
+    InReach,
+    /// None is known to, but its writer is said to be linked.
+    Unannounced,
+    /// It may come when its writer is back.
+    Stranded,
+    /// It never will.
+    Lost,
+}
 
 #[derive(Default)]
 pub(crate) struct Parking {
     /// The watched lists, each with how many of its parked elements the present round has passed.
     lists: Mutex<BTreeMap<Blob, usize>>,
+    /// For each run, the first of its writes that has been [unannounced](Whereabouts::Unannounced) since this uptime.
+    rumors: Mutex<BTreeMap<Actor, ((Blob, Dot), Duration)>>,
     waker: std::sync::OnceLock<Waker>,
 }
 
@@ -61,29 +84,68 @@ impl Executor {
         Ok(())
     }
 
-    /// Whether this core cell lacks a write to one of its keys, whose writer is dark. It may be asked with keys locked.
-    pub(super) fn may_be_stranded(&self, key: &[u8], dot: Dot) -> bool {
-        let (at, view) = (Position::of(key), self.view.load());
-        if self.is_field() || !view.serves(at) || self.has_merged(key, dot) || !self.replica.allows(protocol::V8) {
-            return false;
-        }
-        let mut cells = view.map.iter().flat_map(|map| map.cells()).filter(|cell| !cell.is_retired());
-        cells.find(|cell| dot.actor.is_of(cell.name())).map(|cell| cell.name()).is_some_and(|writer| {
-            *writer != self.cell && !view.linked.contains(writer) && !self.host.fleet().is_linked(writer)
-        })
+    /// Whether this cell has yet to merge another run's write to one of its keys. It may be asked with keys locked.
+    pub(super) fn lacks_precedent(&self, key: &[u8], dot: Dot) -> bool {
+        let at = Position::of(key);
+        dot.actor != self.replica.actor()
+            && self.view.load().serves(at)
+            && !self.replica.published().knowledge.covers(&Border::around_key(at, key), &Vector::from_iter([dot]))
+            && self.replica.allows(protocol::V8)
     }
 
-    fn has_merged(&self, key: &[u8], dot: Dot) -> bool {
-        let span = Border::around_key(Position::of(key), key);
-        self.replica.published().knowledge.covers(&span, &Vector::from_iter([dot]))
-    }
-
-    /// Whether no cell in reach has such a write either.
-    pub(super) fn is_stranded(&self, key: &[u8], dot: Dot) -> bool {
+    pub(super) fn whereabouts(&self, key: &[u8], dot: Dot) -> Whereabouts {
         let (span, write) = (Border::around_key(Position::of(key), key), Vector::from_iter([dot]));
-        self.may_be_stranded(key, dot)
-            && !self.knowledge_shown(&span).covers(&span, &write)
-            && !self.ahead.goal(&span).covers(&span, &write)
+        // What ceases to be in reach by arriving is found after that.
+        let is_in_reach = || self.ahead.goal(&span).covers(&span, &write);
+        let is_in_reach = self.lacks_precedent(key, dot).then(is_in_reach);
+        if is_in_reach.is_none() || self.knowledge_shown(&span).covers(&span, &write) {
+            return Whereabouts::Here;
+        } else if is_in_reach == Some(true) {
+            return Whereabouts::InReach;
+        }
+        let view = self.view.load();
+        let mut cells = view.map.iter().flat_map(|map| map.cells()).filter(|cell| !cell.is_retired());
+        let Some(writer) = cells.find(|cell| dot.actor.is_of(cell.name())) else { return Whereabouts::Lost };
+        let (name, has_lost_a_disk) =
+            (writer.name(), view.lost_disks.iter().any(|(disk, _)| disk.cell == *writer.name()));
+        let is_linked = *name == self.cell
+            || view.linked.contains(name)
+            || match self.is_field() {
+                // It is not told which other field cells are.
+                true => view.attached && (writer.is_core() || has_lost_a_disk),
+                false => self.host.fleet().is_linked(name),
+            };
+        if is_linked { Whereabouts::Unannounced } else { Whereabouts::Stranded }
+    }
+
+    fn is_stranded(&self, key: &[u8], dot: Dot) -> bool {
+        self.whereabouts(key, dot) == Whereabouts::Stranded
+    }
+
+    /// Whether an unannounced write is still waited for. A run that has lost one holds up pops only once.
+    pub(super) fn expects_news(&self, write: &(Blob, Dot), now: Now) -> bool {
+        let first = self.parking.rumors.lock().get(&write.1.actor).cloned();
+        match first.filter(|((key, dot), _)| self.whereabouts(key, *dot) == Whereabouts::Unannounced) {
+            Some((_, since)) => now.uptime < since + NEWS_TIME,
+            None => {
+                let mut rumors = self.parking.rumors.lock();
+                if rumors.len() == RUMORS_MAX {
+                    rumors.clear();
+                }
+                rumors.insert(write.1.actor, (write.clone(), now.uptime));
+                true
+            }
+        }
+    }
+
+    /// Starts to fetch the precedents of the elements that are popped next, so that a backlog costs no round trip for each.
+    pub(super) fn fetch_precedents(&self, list: &Blob, reader: u64, now: Now) {
+        let near = self.at_list(list, Access::Read, now, |key| parked::near_ends(key, FETCHED_AHEAD).0);
+        for (key, dot) in near.iter().flatten().flat_map(|(_, writes)| writes.iter().take(PRECEDENTS_MAX)) {
+            if self.whereabouts(key, *dot) == Whereabouts::InReach {
+                self.poll_cover(key, &write_at(key, *dot), reader, Waker::noop(), now);
+            }
+        }
     }
 
     /// Parks what is stranded near the ends of a list. Returns whether anything was.
@@ -97,6 +159,7 @@ impl Executor {
             let units = Vec::from_iter(elements.into_iter().filter(is_stranded).map(|(unit, _)| unit));
             if !units.is_empty() {
                 probe!("session: elements are parked");
+                self.parking.rumors.lock().retain(|_, ((key, dot), _)| !self.is_stranded(key, *dot));
                 self.watch_list(list)?;
                 for page in units.chunks(PAGE) {
                     self.at_list(list, Access::Write, now, |key| parked::park(key, page))?;
@@ -137,11 +200,7 @@ impl Executor {
 
     /// Judges the parked elements after the first `skipped`. Returns how many have then been passed, unless those are all.
     fn release_page(&self, list: &Blob, skipped: usize, now: Now) -> Result<Option<usize>, Refusal> {
-        // A field cell cannot tell what is in the core's reach.
-        let must_wait = |(key, dot): &(Blob, Dot)| match self.is_field() {
-            true => !self.has_merged(key, *dot),
-            false => self.is_stranded(key, *dot),
-        };
+        let must_wait = |(key, dot): &(Blob, Dot)| self.is_stranded(key, *dot);
         let page = self.at_list(list, Access::Read, now, |key| parked::page(key, skipped, PAGE))?;
         let free = page.iter().filter(|(_, writes)| !writes.iter().take(PRECEDENTS_MAX).any(must_wait));
         let units = Vec::from_iter(free.map(|(unit, _)| unit.clone()));

@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector};
 use cellmesh_forward::Handout;
@@ -16,7 +17,9 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Locked;
+use super::parking::Whereabouts;
 use super::{Caller, Executor, Script, Step, Stop};
+use crate::forward::Failure;
 use crate::leaders::{Stake, WHOLE_KEY};
 
 /// An element has at most this many.
@@ -73,6 +76,8 @@ pub(crate) struct Precedents {
 struct State {
     /// The writes that reads wait for no longer.
     settled: BTreeSet<(Blob, Dot)>,
+    /// Those of them that have only just been merged here, so that other homes may have no word of them yet.
+    merged: BTreeSet<(Blob, Dot)>,
     /// The lists whose parked elements have been seen to.
     attended: BTreeSet<Blob>,
     this_try: Try,
@@ -92,9 +97,9 @@ struct Try {
     /// The writes that reads of listed keys lack, each with whether it may come unannounced.
     unread: Vec<((Blob, Dot), bool)>,
     /// The precedents for which pops have failed, and the lists that those were to take from.
-    stranded: Vec<(Blob, Dot)>,
+    lacked: Vec<(Blob, Dot)>,
     popped: BTreeSet<Blob>,
-    has_new_stranded: bool,
+    has_new_lacked: bool,
     /// The lists whose parked elements this cell has yet to judge.
     unwatched: Vec<Blob>,
     handout: Handout,
@@ -189,8 +194,8 @@ impl Precedents {
     #[inline]
     pub fn is_unknown(&self) -> bool {
         self.state.borrow().as_ref().is_some_and(|state| {
-            let Try { unread, stranded, unwatched, .. } = &state.this_try;
-            !(unread.is_empty() && stranded.is_empty() && unwatched.is_empty())
+            let Try { unread, lacked, unwatched, .. } = &state.this_try;
+            !(unread.is_empty() && lacked.is_empty() && unwatched.is_empty())
         })
     }
 
@@ -199,7 +204,7 @@ impl Precedents {
     pub(super) fn settle<T>(
         &self,
         executor: &Executor,
-        reader: u64,
+        reader: (u64, Duration),
         now: Now,
         run: impl Fn() -> Result<T, Stop>,
     ) -> Result<T, Stop> {
@@ -214,9 +219,14 @@ impl Precedents {
 
     /// Fetches what the last try lacked, with no key locked. It is [`Stop::Busy`] while the next is to wait.
     #[cold]
-    pub(super) fn find_out(&self, executor: &Executor, reader: u64, now: Now) -> Result<(), Stop> {
+    pub(super) fn find_out(
+        &self,
+        executor: &Executor,
+        (reader, waited): (u64, Duration),
+        now: Now,
+    ) -> Result<(), Stop> {
         let mut must_wait = false;
-        let Try { unread, stranded, popped, unwatched, .. } = self.change(|state| std::mem::take(&mut state.this_try));
+        let Try { unread, lacked, popped, unwatched, .. } = self.change(|state| std::mem::take(&mut state.this_try));
         // A disk that takes no more writes must not stop the pops that would empty it.
         let unless_busy = |done: Result<bool, Refusal>| {
             if matches!(done, Err(Refusal::Busy)) { Err(Stop::Busy) } else { Ok(done.unwrap_or(false)) }
@@ -225,14 +235,28 @@ impl Precedents {
             unless_busy(executor.take_up_parked(&list, now).map(|()| true))?;
             self.change(|state| state.attended.insert(list));
         }
+        let lacked = lacked.into_iter().map(|write| (executor.whereabouts(&write.0, write.1), write)).collect_vec();
+        let has_any = |whereabouts| lacked.iter().any(|(its, _)| *its == whereabouts);
         let mut has_parked = false;
-        if stranded.iter().any(|(key, dot)| executor.is_stranded(key, *dot)) {
-            for list in popped {
-                has_parked |= unless_busy(executor.park(&list, now))?;
-            }
+        for list in &popped {
+            has_parked |= has_any(Whereabouts::Stranded) && unless_busy(executor.park(list, now))?;
         }
-        if !has_parked {
-            self.change(|state| state.settled.extend(stranded));
+        let must_fetch = has_any(Whereabouts::InReach) && !has_parked;
+        for (whereabouts, write) in lacked.into_iter().filter(|_| !has_parked) {
+            let (key, dot) = &write;
+            let is_awaited = whereabouts == Whereabouts::InReach
+                || (whereabouts == Whereabouts::Unannounced && executor.expects_news(&write, now));
+            if is_awaited && !executor.poll_cover(key, &write_at(key, *dot), reader, Waker::noop(), now) {
+                must_wait = true;
+            } else if is_awaited || whereabouts == Whereabouts::Here {
+                // A key that is only fetched is in no other home's reach.
+                unless_busy(executor.ahead.merge_fetched(key, now).map(|()| true))?;
+                self.change(|state| state.merged.insert(write.clone()));
+            }
+            self.change(|state| state.settled.insert(write));
+        }
+        if must_fetch {
+            popped.iter().for_each(|list| executor.fetch_precedents(list, reader, now));
         }
         for ((key, dot), is_new) in unread {
             let (write, in_reach) =
@@ -241,7 +265,14 @@ impl Precedents {
                 && (is_new || in_reach.covers_all(&write));
             self.change(|state| state.settled.insert((key, dot)));
         }
-        if must_wait { Err(Stop::Busy) } else { Ok(()) }
+        match must_wait {
+            // A field cell takes a write that is busy to wait for its disk, and so never refuses it.
+            true if executor.is_field() && waited >= executor.config.forward.leader_wait() => {
+                Err(Failure::Behind.to_string().into())
+            }
+            true => Err(Stop::Busy),
+            false => Ok(()),
+        }
     }
 
     /// Ends a try, and gives what its client's cell must learn with the reply.
@@ -299,7 +330,7 @@ impl Precedence for Judge<'_> {
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply) {
         if reply.is_error() && self.0.is_unknown() {
             self.0.change(|State { this_try, .. }| {
-                if std::mem::take(&mut this_try.has_new_stranded) {
+                if std::mem::take(&mut this_try.has_new_lacked) {
                     let lists = command.keys(args).into_iter().take(Stake::key_count(command, args));
                     this_try.popped.extend(lists.map(Blob::new));
                 }
@@ -335,29 +366,30 @@ impl Precedence for Judge<'_> {
         let view = self.1.view.load();
         let writes = precedents.into_iter().take(PRECEDENTS_MAX).map(|it| (it.key, it.dot.unwrap_or(push)));
         self.0.change(
-            |State { settled, this_try: Try { handout, unindexed, stranded, has_new_stranded, .. }, .. }| {
+            |State { settled, merged, this_try: Try { handout, unindexed, lacked, has_new_lacked, .. }, .. }| {
                 for (key, dot) in writes.filter(|(_, dot)| !dot.is_pending()) {
                     if self.0.follows_listed.get()
-                        && self.1.may_be_stranded(&key, dot)
+                        && self.1.lacks_precedent(&key, dot)
                         && !settled.contains(&(key.clone(), dot))
                     {
-                        stranded.push((key, dot));
-                        *has_new_stranded = true;
+                        lacked.push((key, dot));
+                        *has_new_lacked = true;
                         continue;
                     }
                     let position = Position::of(&key);
-                    let is_expected = age_ms < YOUTH_MS && may_name(&view, push, position);
+                    let is_expected =
+                        (age_ms < YOUTH_MS && may_name(&view, push, position)) || merged.contains(&(key.clone(), dot));
                     if is_expected { &mut handout.writes } else { &mut handout.old_writes }.push((position, dot));
                     // An element that is moved keeps them.
                     unindexed.push(Precedent { key, dot: Some(dot) });
                 }
-                !*has_new_stranded
+                !*has_new_lacked
             },
         )
     }
 }
 
-fn write_at(key: &[u8], dot: Dot) -> Knowledge {
+pub(super) fn write_at(key: &[u8], dot: Dot) -> Knowledge {
     vec![(Border::around_key(Position::of(key), key), Vector::from_iter([dot]))].into()
 }
 

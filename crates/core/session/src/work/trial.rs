@@ -244,7 +244,7 @@ impl Executor {
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let is_unknown = trial.precedents.is_unknown();
             if is_unknown {
-                trial.precedents.find_out(self, caller.writer, now)?;
+                trial.precedents.find_out(self, (caller.writer, caller.waited), now)?;
             }
             let (handout, failure) = (trial.precedents.end_try(), trial.failure.take().filter(|_| !is_unknown));
             let stop = match (result, failure, &trial.undeclared[locked_count..]) {

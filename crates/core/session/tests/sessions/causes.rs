@@ -211,7 +211,10 @@ fn a_script_waits_a_moment_for_a_job_of_which_no_word_has_come() {
         world[FIELD].replica.accept(&frame, Source(1), world.clock(FIELD)).unwrap();
         world[FIELD].replica.settle().unwrap();
         let replicas = if comes { &[home, FIELD][..] } else { &[] };
-        assert_eq!(read_before_sync(&mut world, (FIELD, script), replicas), reply);
+        // Only a list's element says that it has a job.
+        let is_refused = !comes && pop == "lpop";
+        assert_eq!(read_before_sync(&mut world, (FIELD, script), replicas), if is_refused { "-BEHIND" } else { reply });
+        assert_eq!(world.run_at(FIELD, "EXISTS {own}queue"), u8::from(is_refused).to_string());
     }
 }
 
@@ -235,6 +238,75 @@ fn an_id_is_not_popped_while_its_job_is_out_of_reach() {
     world.pass(Duration::from_secs(30));
     let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at("a", command));
     assert_ne!(replies, ["{own}job", "nil"], "the job of a popped id is missing");
+}
+
+#[test]
+fn a_popped_id_has_its_job_whenever_its_ship_goes_dark() {
+    for (cell, dark_ms) in CORES.into_iter().cartesian_product([None, Some(0), Some(2000), Some(4000), Some(6000)]) {
+        let mut world = world_with_a_queue_ahead_of_its_job();
+        world.tell_fleets();
+        if let Some(dark_ms) = dark_ms {
+            world.cut(FIELD, &CORES);
+            world.pass(Duration::from_millis(dark_ms));
+        }
+        let id = world.run_at(cell, "LPOP {own}queue");
+        world.cut(FIELD, &CORES);
+        world.pass(Duration::from_secs(15));
+        if dark_ms.is_none() || id == "{own}job" {
+            let replies = [id, world.run_at(cell, "HGET {own}job state")];
+            assert_eq!(replies, ["{own}job", "queued"], "at {cell}, dark for {dark_ms:?} ms");
+            continue;
+        }
+        world.tell_fleets();
+        assert_eq!(world.run_at(cell, "LPOP {own}queue"), "nil");
+        world.cut(FIELD, &[]);
+        world.pass(Duration::from_secs(20));
+        assert_eq!(world.run_at(cell, "LPOP {own}queue; HGET {own}job state"), "{own}job; queued");
+    }
+}
+
+#[test]
+fn a_dark_ship_pops_no_id_whose_job_is_still_at_the_core() {
+    let mut world = World::meshed(2);
+    let [home, _] = homes_in_order(&world, "{own}");
+    world.hold(FIELD, TaskKind::Receive, true);
+    world.run_at(home, "MULTI; HSET {own}job state queued; RPUSH {own}queue {own}job; EXEC");
+    world.pass(Duration::from_secs(8));
+    assert_eq!(world.run_at(FIELD, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(15));
+    let replies = world.run_at(FIELD, "RPUSH {own}queue own; LPOP {own}queue; LPOP {own}queue; EXISTS {own}job");
+    assert_eq!(replies, "2; own; nil; 0");
+    world.hold(FIELD, TaskKind::Receive, false);
+    world.cut(FIELD, &[]);
+    world.pass(Duration::from_secs(20));
+    assert_eq!(world.run_at(home, "LLEN {own}queue"), "1");
+    assert_eq!(world.run_at(FIELD, "LPOP {own}queue; HGET {own}job state"), "{own}job; queued");
+}
+
+#[test]
+fn pops_behind_a_backlog_share_the_fetches_of_their_jobs() {
+    let mut world = World::meshed(2);
+    world.return_with(&(0..16).map(|id| format!("SET {{own}}job:{id} x; RPUSH {{own}}queue {id}")).join("; "));
+    let [leader, _] = homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 16");
+    assert_eq!(world.run_at(leader, "LPOP {own}queue"), "0");
+    world.pass_behind_backlog(MOMENT * 4);
+    world.hold(FIELD, TaskKind::Ahead, true);
+    (1..16).for_each(|id| assert_eq!(world.run_at(leader, "LPOP {own}queue"), id.to_string()));
+}
+
+#[test]
+fn jobs_that_went_with_their_ships_disk_hold_up_its_queue_only_once() {
+    let jobs = (0..5).map(|id| format!("SET {{own}}job:{id} x; RPUSH {{own}}queue {id}")).join("; ");
+    let mut world = world_with_a_stranded_queue(&jobs);
+    assert_eq!(world.run_at("a", "LPOP {own}queue"), "nil");
+    world.reboot_on(FIELD, Default::default());
+    world.pass(Duration::from_secs(20));
+    let began_at = world.sim.now;
+    let replies = (0..10).map(|_| world.run_at("a", "LPOP {own}queue"));
+    assert_eq!(replies.filter(|it| it != "-BEHIND").take(5).join(" "), "0 1 2 3 4");
+    assert!(world.sim.now < began_at + Duration::from_secs(12));
 }
 
 #[test]
@@ -372,7 +444,7 @@ fn a_deletion_takes_no_parked_id() {
 }
 
 #[test]
-fn an_id_that_has_gone_back_to_its_queue_still_waits_for_its_job() {
+fn an_id_that_has_gone_back_to_its_queue_has_its_job_though_its_ship_goes_dark() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     let homes @ [leader, _] = homes_in_order(&world, "{own}");
     let asker = core_besides(homes);
@@ -386,10 +458,6 @@ fn an_id_that_has_gone_back_to_its_queue_still_waits_for_its_job() {
     assert_eq!(world.run_at(leader, "LLEN {own}queue"), "1");
     world.cut(FIELD, &CORES);
     world.pass(Duration::from_secs(30));
-    let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at(leader, command));
-    assert_eq!(replies, ["nil", "nil"], "the job of a popped id is missing");
-    world.cut(FIELD, &[]);
-    world.pass(Duration::from_secs(20));
     let replies = ["LPOP {own}queue", "HGET {own}job state"].map(|command| world.run_at(leader, command));
     assert_eq!(replies, ["{own}job", "queued"]);
 }
@@ -492,13 +560,30 @@ fn a_token_that_repeats_a_pop_on_a_new_connection_finds_its_job() {
     assert_eq!(world.run(workers[1], "HGET {own}job state"), "queued");
 }
 
-/// See `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
+fn pop_stranded(add: &str, pop: &str) {
+    let mut world = world_with_a_stranded_queue(&format!("MULTI; HSET {{own}}job:17 state queued; {add}; EXEC"));
+    let [id, job] = [pop, "HGET {own}job:17 state"].map(|command| world.run_at("a", command));
+    assert!(!id.contains("17") || job != "nil", "the job of a popped id is missing");
+}
+
+/// For these three, see `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
 #[test]
 #[should_panic(expected = "the job of a popped id is missing")]
 fn a_sorted_sets_id_is_not_popped_while_its_job_is_out_of_reach() {
-    let mut world = world_with_a_stranded_queue("MULTI; HSET {own}job:17 state queued; ZADD {own}queue 1 17; EXEC");
-    let replies = ["ZPOPMIN {own}queue", "HGET {own}job:17 state"].map(|command| world.run_at("a", command));
-    assert_ne!(replies, ["[17 1]", "nil"], "the job of a popped id is missing");
+    pop_stranded("ZADD {own}queue 1 17", "ZPOPMIN {own}queue");
+}
+
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn nor_is_a_sets() {
+    pop_stranded("SADD {own}queue 17", "SPOP {own}queue");
+}
+
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn nor_is_a_group_given_a_streams() {
+    let add = "XGROUP CREATE {own}queue workers 0 MKSTREAM; XADD {own}queue 1-1 job 17";
+    pop_stranded(add, "XREADGROUP GROUP workers one STREAMS {own}queue >");
 }
 
 fn sets(prefix: &str, count: usize) -> String {

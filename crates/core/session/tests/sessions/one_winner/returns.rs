@@ -82,14 +82,19 @@ fn a_pipeline_of_pops_whose_answers_come_too_late_loses_nothing() {
 
 #[test]
 fn a_thawed_home_on_long_links_loses_no_element_to_a_pop_that_it_cannot_confirm() {
-    let replies = [0, 500, 1000, 1500, 2000].map(|awake_ms| {
+    let replies = [0, 400, 800, 1200, 1600, 2400].map(|awake_ms| {
         let (mut world, [first, second, _]) = filled(LIST);
         for (one, other) in CORES.into_iter().cartesian_product(CORES).filter(|(one, other)| one != other) {
             world.delay(one, other, SECOND * 7 / 10);
         }
         world.pass(SECOND * 10);
         world.pause(first, SECOND * 5);
-        world.pass(SECOND * 5 + Duration::from_millis(awake_ms));
+        // It takes the lease.
+        world.run_at(second, "SET {q}lock 1 NX");
+        while world.is_paused(first) {
+            world.step();
+        }
+        world.pass(Duration::from_millis(awake_ms));
         world.hold(first, TaskKind::Send, true);
         let reply = world.run_at(first, "LPOP {q}");
         world.hold(first, TaskKind::Send, false);
