@@ -76,6 +76,8 @@ pub(crate) enum Work {
     Fates(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Ticket>),
     /// From protocol 8 on: which of these it has taken too, once that is known: an `Option<Vec<bool>>`.
     Takes(Box<Elements>),
+    /// From protocol 8 on: to keep these pledges of the asking cell, which is drained: a `()`.
+    Pledges(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

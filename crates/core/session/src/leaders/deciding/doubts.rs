@@ -105,6 +105,10 @@ impl Doubt {
 }
 
 impl Grounds {
+    pub fn homes(&self) -> impl Iterator<Item = &CellId> {
+        self.homes.keys()
+    }
+
     pub fn disk_of(&self, home: &CellId) -> Option<DiskId> {
         self.homes.get(home).copied().flatten()
     }

@@ -9,15 +9,16 @@ use std::task::Waker;
 
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position};
 use cellmesh_map::Stretch;
-use cellmesh_replica::{Lsn, Notes, Refusal};
+use cellmesh_replica::{Lsn, Note, Notes, Refusal};
 use cellmesh_types::{Precedent, Undoing};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Mandate;
 use super::doubts::Grounds;
 use crate::wire::Ticket;
-use crate::work::Executor;
+use crate::work::{Executor, Ran, Stop};
 
 /// They read as notes of tokens whose user has no name, and so are deleted when those are.
 const PLEDGE_PREFIX: &[u8] = b"once1/user/\0pledge/";
@@ -126,14 +127,30 @@ impl Executor {
     /// Takes up the pledges of earlier runs.
     pub fn reopen_pledges(&self) -> Result<(), Refusal> {
         for (_, value) in self.replica.notes(PLEDGE_PREFIX, b"", usize::MAX)? {
-            let Pledge { origin, claim, run, grounds, undoing, .. } = self.tokens.value_of(&value)?;
-            let (position, lsn) = (Position::of(&undoing.key), Lsn::default());
-            let span = Border::around(position..=position);
-            let dot = Dot { actor: run, sequence: self.replica.latest(&span).0.most(&span).get(run) };
-            let stands = Arc::new(if grounds.is_none() { true.into() } else { OnceLock::new() });
-            let pledged = Pledged { origin, claim, position, dot, lsn, stands, is_of_this_run: false };
-            self.leaders.deciding.pledges.add(pledged, (dot, lsn));
+            self.take_up_pledge(self.tokens.value_of(&value)?, Lsn::default());
         }
         Ok(())
+    }
+
+    /// Takes over the pledges of a drained cell. Their pops have no rivals.
+    pub fn inherit_pledges(&self, values: &[Blob], now: Now) -> Result<Ran, Stop> {
+        let pledges = values.iter().map(|value| postcard::from_bytes(value).map(|it| Pledge { grounds: None, ..it }));
+        let pledges: Vec<_> = pledges.try_collect().map_err(|_| "ERR a pledge is malformed".to_owned())?;
+        let note = |it: &Pledge| Note {
+            name: pledge_name(it.claim.of(&it.origin)),
+            value: Some(self.tokens.outlasting(it, now)),
+        };
+        let lsn = self.replica.put_notes(pledges.iter().map(note).collect())?;
+        pledges.into_iter().for_each(|pledge| self.take_up_pledge(pledge, lsn));
+        Ok(Ran::value(&(), lsn, &[]))
+    }
+
+    fn take_up_pledge(&self, Pledge { origin, claim, run, grounds, undoing, .. }: Pledge, lsn: Lsn) {
+        let position = Position::of(&undoing.key);
+        let span = Border::around(position..=position);
+        let dot = Dot { actor: run, sequence: self.replica.latest(&span).0.most(&span).get(run) };
+        let stands = Arc::new(if grounds.is_none() { true.into() } else { OnceLock::new() });
+        let pledged = Pledged { origin, claim, position, dot, lsn, stands, is_of_this_run: false };
+        self.leaders.deciding.pledges.add(pledged, (dot, lsn));
     }
 }

@@ -3,6 +3,8 @@
 //! 1. The cell of the pop's client says whether it has given the elements, or never will. It is not asked about a reply that has never left.
 //! 2. If it never will and the pop was not confirmed, the other core cells say which of them they have [taken](super::takes) too.
 //! 3. The rest go back to the end that they came from, by a write under a token. Only then does the pledge go.
+//!
+//! A drained cell may be retired before a dark ship can be asked. So once it has left a key's range, it leaves all that to an *heir*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -11,10 +13,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_forward::succession_at;
-use cellmesh_map::Map;
-use cellmesh_replica::Note;
+use cellmesh_map::{Map, Standing};
+use cellmesh_replica::{Note, Refusal};
 use itertools::Itertools;
 
+use super::doubts::Grounds;
 use super::pledges::{Pledge, Pledged, pledge_name};
 use super::takes::take_name;
 use crate::Service;
@@ -29,6 +32,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const CALL_PAUSE: Duration = Duration::from_secs(5);
 /// The claims of one question.
 const CLAIMS_MAX: usize = 1 << 15;
+/// A bequest takes no further pledge once it is this large.
+const BEQUEST_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Returns {
@@ -38,6 +43,8 @@ pub(crate) struct Returns {
     asked_count: usize,
     /// The pledges whose elements no client has been given.
     orphans: BTreeMap<Ticket, Orphan>,
+    /// The pledges that have been sent to an heir, which may be settling them. Only its retirement frees them for another.
+    heirs: BTreeMap<Ticket, CellId>,
     due_at: Duration,
     calls_at: Duration,
 }
@@ -47,6 +54,7 @@ enum Question {
     Fates(Vec<Ticket>),
     Takes(Ticket),
     Return(Ticket),
+    Bequest(Vec<Ticket>),
     /// It only makes a link, over which the home can ask.
     Call,
 }
@@ -90,6 +98,7 @@ impl Returns {
                     Vec::from_iter(all.iter_mut().filter_map(|(id, it)| it.is_unanswered().then_some(*id)));
                 drop(all);
                 unanswered.into_iter().for_each(|id| self.adopt(executor, id));
+                questions.extend(self.bequeath(executor, map));
                 questions.extend(self.ask_origins(executor, map));
                 questions.extend(self.call_homes(executor, map, now));
             }
@@ -121,6 +130,7 @@ impl Returns {
                 let (mut given, count) = (Vec::new(), self.orphans.len());
                 for (id, fate) in fates {
                     match fate {
+                        _ if self.heirs.contains_key(&id) => {}
                         Fate::Open => {}
                         // Its cell has died since, but it was never given.
                         Fate::Given if self.orphans.contains_key(&id) => {}
@@ -150,6 +160,14 @@ impl Returns {
                 }
                 false
             }
+            Question::Bequest(ids) => {
+                if outcome.into_value::<()>().is_ok() {
+                    probe!("session: a drained leader has handed over its pledges");
+                    executor.end_pledges(&ids, Vec::new());
+                    ids.iter().for_each(|id| _ = self.heirs.remove(id));
+                }
+                false
+            }
             Question::Call => {
                 if matches!(outcome, Outcome::Failed(_)) {
                     executor.claims.uncalled.lock().insert(cell);
@@ -164,11 +182,7 @@ impl Returns {
             return;
         }
         let pledged = executor.leaders.deciding.pledges.all.lock().get(&id).cloned();
-        let pledge = executor
-            .replica
-            .note(&pledge_name(id))
-            .and_then(|note| note.map(|value| executor.tokens.value_of::<Pledge>(&value)).transpose());
-        match (pledged, pledge) {
+        match (pledged, executor.read_pledge(id)) {
             (Some(pledged), Ok(Some(pledge))) => {
                 let (heard, taken) = (BTreeSet::new(), vec![false; pledge.elements.len()]);
                 self.orphans.insert(id, Orphan { pledged, pledge, heard, taken, is_judged: false });
@@ -187,13 +201,47 @@ impl Returns {
         executor.end_pledges(&[id], left.map(|(element, _)| take_name(pledged.position, *element, id)).collect());
     }
 
+    /// Sends the next of a drained cell's pledges to their heirs.
+    fn bequeath(&mut self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
+        let is_drained = |cell: &CellId| map.cell(cell).is_some_and(|it| it.standing == Standing::Drained);
+        if !is_drained(&executor.cell) {
+            return Vec::new();
+        }
+        let is_retired = |cell: &CellId| map.cell(cell).is_none_or(|it| it.is_retired());
+        self.heirs.retain(|_, heir| !is_retired(heir));
+        let has_left = |at| map.range_at(at).active_homes().all(|home| *home != executor.cell);
+        let all = executor.leaders.deciding.pledges.all.lock();
+        let due = all.iter().filter(|(id, it)| it.is_sure() && has_left(it.position) && !self.orphans.contains_key(id));
+        let due = Vec::from_iter(due.map(|(id, it)| (*id, it.position)));
+        drop(all);
+        let mut bequests = BTreeMap::<CellId, (Vec<Ticket>, Vec<Blob>, usize)>::new();
+        for (id, position) in due {
+            let Ok(Some(pledge)) = executor.read_pledge(id) else { continue };
+            // A ship calls the homes that its key had at the pop.
+            let mut homes = pledge.grounds.iter().flat_map(Grounds::homes).chain(succession_at(map, position));
+            let fit = homes.find(|home| !is_drained(home) && !is_retired(home));
+            let Some(heir) = self.heirs.get(&id).or(fit).cloned() else { continue };
+            let is_busy = self.asked.values().any(|(cell, it)| *cell == heir && matches!(it, Question::Bequest(_)));
+            if !is_busy && bequests.get(&heir).is_none_or(|(.., bytes)| *bytes < BEQUEST_BYTES) {
+                let value = Blob::from(postcard::to_stdvec(&pledge).expect("a pledge is plain data"));
+                let (ids, values, bytes) = bequests.entry(heir.clone()).or_default();
+                *bytes += value.len();
+                ids.push(id);
+                values.push(value);
+                self.heirs.insert(id, heir);
+            }
+        }
+        let ask = |(heir, (ids, values, _))| (Work::Pledges(values), heir, Question::Bequest(ids));
+        bequests.into_iter().map(ask).collect()
+    }
+
     fn ask_origins(&self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
         let busy = self.asked.values().filter(|(_, it)| matches!(it, Question::Fates(_))).map(|(cell, _)| cell);
         let (busy, view) = (BTreeSet::from_iter(busy), executor.view.load());
         let (mut by_origin, mut gone) = (BTreeMap::<CellId, Vec<_>>::new(), Vec::new());
         for (id, Pledged { origin, claim, .. }) in &*executor.leaders.deciding.pledges.all.lock() {
             match map.cell(origin) {
-                _ if busy.contains(origin) || self.orphans.contains_key(id) => {}
+                _ if busy.contains(origin) || self.orphans.contains_key(id) || self.heirs.contains_key(id) => {}
                 Some(cell) if cell.is_retired() => gone.push(*id),
                 // No field cell can be dialed.
                 cell if cell.is_some_and(|it| it.is_core())
@@ -280,6 +328,10 @@ impl Orphan {
 }
 
 impl Executor {
+    fn read_pledge(&self, id: Ticket) -> Result<Option<Pledge>, Refusal> {
+        self.replica.note(&pledge_name(id))?.map(|value| self.tokens.value_of(&value)).transpose()
+    }
+
     /// Deletes these pledges, and other notes with them.
     fn end_pledges(&self, ids: &[Ticket], others: Vec<Blob>) {
         if ids.is_empty() {

@@ -195,14 +195,7 @@ fn an_element_that_two_leaders_have_taken_in_vain_goes_back_once() {
 
 #[test]
 fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_moved() {
-    let mut world = World::meshed(2);
-    let [first, second] = homes_of(&world, "{q}");
-    assert_eq!(world.run_at(FIELD, LIST), "5; old");
-    world.hold_answers(first, FIELD, SECOND * 10);
-    let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
-    world.pass(SECOND / 5);
-    world.cut(FIELD, &CORES);
-    assert_eq!(world.receive(client, 1), "-NOREPLICA");
+    let (mut world, [first, second]) = lose_answer_to_the_dark(2);
     let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
     world.command(Change::Move { slot, from: first.into(), to });
     world.pass(SECOND * 90);
@@ -213,23 +206,56 @@ fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_m
     assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
 }
 
-/// See `journal/bugs/returns-1-a-pledge-stays-with-its-leader.md`.
-#[test]
-#[should_panic(expected = "an element is lost")]
-fn an_element_goes_back_though_its_leader_is_drained_and_retired_while_its_ship_is_dark() {
-    let mut world = World::meshed(2);
-    let [first, second] = homes_of(&world, "{q}");
+/// The field cell's pop has run, and that cell has gone dark before the answer. Returns the homes.
+fn lose_answer_to_the_dark(copies: usize) -> (World, [&'static str; 2]) {
+    let mut world = World::meshed(copies);
+    let [first] = homes_of(&world, "{q}");
+    let second = if copies > 1 { homes_of::<2>(&world, "{q}")[1] } else { core_besides([first; 2]) };
     assert_eq!(world.run_at(FIELD, LIST), "5; old");
     world.hold_answers(first, FIELD, SECOND * 10);
     let client = start_pop(&mut world, FIELD, first, "BLPOP {q} 0");
     world.pass(SECOND / 5);
     world.cut(FIELD, &CORES);
     assert_eq!(world.receive(client, 1), "-NOREPLICA");
-    world.command(Change::Drain(first.into()));
+    (world, [first, second])
+}
+
+#[test]
+fn an_element_goes_back_though_its_leader_is_drained_and_retired_while_its_ship_is_dark() {
+    for (copies, is_retired) in [(2, true), (1, true), (2, false)] {
+        let (mut world, [first, second]) = lose_answer_to_the_dark(copies);
+        world.command(Change::Drain(first.into()));
+        world.pass(SECOND * 90);
+        if is_retired {
+            world.command(Change::Retire(first.into()));
+            world.pass(SECOND * 10);
+            world.crash(first);
+        }
+        world.reboot(second);
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "{copies} copies, {is_retired}");
+    }
+}
+
+/// For these two, see `journal/bugs/returns-1-a-pledge-stays-with-its-leader.md`.
+#[test]
+#[should_panic(expected = "an element is lost")]
+fn an_element_goes_back_though_its_leader_loses_its_disk() {
+    let (mut world, [first, second]) = lose_answer_to_the_dark(2);
+    world.reboot_on(first, MemoryDisk::default());
+    world.pass(SECOND * 60);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "an element is lost");
+}
+
+#[test]
+#[should_panic(expected = "an element is lost")]
+fn an_element_goes_back_though_its_leader_has_restarted_and_ceased_to_be_a_home() {
+    let (mut world, [first, second]) = lose_answer_to_the_dark(2);
+    world.reboot(first);
+    let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
+    world.command(Change::Move { slot, from: first.into(), to });
     world.pass(SECOND * 90);
-    world.command(Change::Retire(first.into()));
-    world.pass(SECOND * 10);
-    world.crash(first);
     world.cut(FIELD, &[]);
     world.pass(SECOND * 30);
     assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "an element is lost");
