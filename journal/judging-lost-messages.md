@@ -51,3 +51,12 @@ In seed 356 a depot that had crashed told all others, but not the ships that tur
 - A dark ship's own messages are owed to nobody, and its subscribers are owed none.
 - A gap that a ship reports closes every channel, so it is believed only of a user who may use them all. Other users' overtaken messages close their subscribers when they come, after later ones.
 - A depot that dies for good with messages that it gave to nobody tells nobody. Nor does one that loses its disk, or crashes within one sync of its first message after a quiet second.
+- A script that gets `UNCERTAIN` counts as a publisher if its text or an argument has the word. One that builds it does not. Counting every script would close all subscribers whenever a rate limit's script gets `UNCERTAIN`,
+  and no reading of the text can clear BullMQ's, which call through another name.
+
+The last two have tests in `sessions/messages.rs` that are expected to fail.
+
+## A script of a user with only some channels
+
+Its loss named all channels, and the core refused that from a field cell, or a stolen one could close every subscriber. It now names the patterns of the user's rules, one loss for each.
+A depot closes the channels that match, and all subscribers of patterns. No message is new: a cell of 0.7 takes the pattern for a name.

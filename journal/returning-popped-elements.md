@@ -34,9 +34,12 @@ A pop that was never confirmed has never been answered, so the leader now return
 They were at first left out, since `UNCERTAIN` is true of them. But no client can mend that: it does not know which element it has lost.
 At round trips of 1.4 s a home that has thawed needs one round trip for the lease and one for the copy, which is all of a request's time. So its `LPOP` ran, got `UNCERTAIN` and lost the element, 4 times of 4.
 
-They now have claims too, and `SPOP` is undone by `SADD`. Making each a task, as a waiting pop is, would have run a pipeline of pops one by one.
+They now have claims too. Making each a task, as a waiting pop is, would have run a pipeline of pops one by one.
 So the claim lies with the reply's place in the connection's queue, and is settled once no error can stand in for that reply.
 The answer stays `UNCERTAIN`, and later writes of the session are still fenced behind the pop. The test is `a_thawed_home_on_long_links_…`.
+
+`SPOP` was undone by `SADD` at first. In 2 of 150 seeds a session then saw a member again that it had seen removed, and an `SREM` that came between would have been undone too.
+Sets say who belongs, and that matters more than a member that an `UNCERTAIN` pop takes along. So `SPOP` is not undone.
 
 ## Numbers
 

@@ -86,38 +86,28 @@ impl Look {
 pub struct Undoing {
     /// Where they were.
     pub key: Blob,
-    source: Source,
+    /// Whether they came from the right end of a list.
+    is_right: bool,
     /// In the order in which they were taken, each with its score if it had one.
     pub elements: Vec<(Blob, Option<Blob>)>,
-}
-
-/// What a pop has taken its elements from.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Source {
-    LeftEnd,
-    RightEnd,
-    /// A set, or with scores a sorted set.
-    Members,
 }
 
 impl Undoing {
     /// A command for each element. A member that has been added again meanwhile keeps its new score.
     pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
-        self.elements.iter().map(|(element, score)| match (score, self.source) {
-            (Some(score), _) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
-            (None, Source::Members) => vec![&b"sadd"[..], &self.key, element],
-            (None, Source::LeftEnd) => vec![&b"lpush"[..], &self.key, element],
-            (None, Source::RightEnd) => vec![&b"rpush"[..], &self.key, element],
+        self.elements.iter().map(|(element, score)| match score {
+            Some(score) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
+            None => vec![if self.is_right { &b"rpush"[..] } else { b"lpush" }, &self.key, element],
         })
     }
 }
 
 impl Command {
-    /// Whether it is a pop that leaves its elements nowhere but in its reply.
+    /// Whether it is a queue's pop that leaves its elements nowhere but in its reply. A set's member must not come back after its removal.
     #[inline]
     pub fn can_be_undone(&self) -> bool {
         let name = self.name.trim_start_matches('b');
-        matches!(name, "lpop" | "rpop" | "lmpop" | "spop" | "zpopmin" | "zpopmax" | "zmpop")
+        matches!(name, "lpop" | "rpop" | "lmpop" | "zpopmin" | "zpopmax" | "zmpop")
     }
 
     /// For such a pop that has found something: what puts that back.
@@ -139,14 +129,8 @@ impl Command {
         // One that may have several keys says first which it has taken from.
         let key = if is_multi || self.may_block() { elements.remove(0).0 } else { Blob::new(args[1]) };
         let end = || args.get(self.key_positions(args).last()? + 1);
-        let source = match self.group() {
-            "list" if self.name.ends_with("rpop") || (is_multi && end()?.eq_ignore_ascii_case(b"right")) => {
-                Source::RightEnd
-            }
-            "list" => Source::LeftEnd,
-            _ => Source::Members,
-        };
-        Some(Undoing { key, source, elements })
+        let is_right = self.name.ends_with("rpop") || (is_multi && end()?.eq_ignore_ascii_case(b"right"));
+        Some(Undoing { key, is_right, elements })
     }
 
     /// How the command waits, if it does and its arguments are right so far. `args` starts with its name, and fits its arity.

@@ -180,7 +180,7 @@ impl<'a> Entry<'a> {
             self.overwrite(name, b"");
             removal::remove_unit(self, name);
             if let Some(precedence) = self.precedence
-                && [Kind::List, Kind::Set, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
+                && [Kind::List, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
             {
                 precedence.note_removal(Some(name));
             }

@@ -29,7 +29,7 @@ pub trait Precedence {
     /// Takes those of an element that is to be popped now, and says whether it may be. If not, the command fails and changes nothing.
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
 
-    /// Takes the name of an element or a member that is removed now, or none if their whole key is.
+    /// Takes the name of a list's or a sorted set's unit that is removed now, or none if their whole key is.
     fn note_removal(&self, unit: Option<&[u8]>);
 
     /// Shows it a command that has run, with its keys in the order of [`Command::keys`].

@@ -206,6 +206,11 @@ impl Rules {
         self.channels.iter().any(|rule| allows(rule.as_bytes()))
     }
 
+    /// Those of the channels that it allows, unless those are all.
+    pub fn channel_patterns(&self) -> Option<&[String]> {
+        (!self.has_all_channels()).then_some(&self.channels)
+    }
+
     pub fn flags(&self) -> impl Iterator<Item = &'static str> {
         [if self.is_enabled { "on" } else { "off" }].into_iter().chain(self.needs_no_password.then_some("nopass"))
     }

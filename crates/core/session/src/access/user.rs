@@ -254,6 +254,11 @@ impl User {
         self.rules.load().allow_channel(name, is_pattern)
     }
 
+    /// Those of the channels that it may use, unless those are all.
+    pub fn channel_patterns(&self) -> Option<Vec<Blob>> {
+        Some(self.rules.load().channel_patterns()?.iter().map(|pattern| pattern.as_str().into()).collect())
+    }
+
     pub fn may_use_all_keys(&self, writes: bool) -> bool {
         self.rules.load().allow_all_keys(writes)
     }

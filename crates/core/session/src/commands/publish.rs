@@ -42,7 +42,7 @@ enum Publisher {
 #[derive(Default)]
 struct Prospect {
     channels: Vec<Blob>,
-    /// Those of its scripts. They are searched only after a fault.
+    /// The texts of its scripts, and their arguments that may name the command. They are searched only after a fault.
     sources: Vec<Blob>,
 }
 
@@ -51,16 +51,21 @@ impl Prospect {
         let (Work::Script(script), Goal::Run | Goal::RunAt(_)) = (&job.work, &job.goal) else { return Self::default() };
         let channel = |step: &Step| if let Step::Publish(it, _) = step { Some(it.channel.clone()) } else { None };
         let channels = script.steps.iter().filter_map(channel).collect();
-        Self { channels, sources: script.programs().map(|program| program.source.clone()).collect() }
+        let names = script.programs().flat_map(|it| &it.args).filter(|arg| arg.eq_ignore_ascii_case(b"publish"));
+        Self { channels, sources: script.programs().map(|it| &it.source).chain(names).cloned().collect() }
     }
 
     /// What stands for its messages, if nobody knows whether it has run.
     #[cold]
     fn into_losses(self, user: Option<&User>) -> Vec<Publication> {
         let has_word = |source: &Blob| source.windows(7).any(|word| word.eq_ignore_ascii_case(b"publish"));
-        let channels =
-            self.channels.into_iter().unique().map(Some).chain(self.sources.iter().any(has_word).then_some(None));
-        channels.map(|channel| Publication::loss(channel, user.map_or("", |user| &user.name))).collect()
+        let mut channels = Vec::from_iter(self.channels.into_iter().unique().map(Some));
+        if self.sources.iter().any(has_word) {
+            channels.extend(
+                user.and_then(User::channel_patterns).map_or(vec![None], |all| all.into_iter().map(Some).collect()),
+            );
+        }
+        channels.into_iter().map(|channel| Publication::loss(channel, user.map_or("", |user| &user.name))).collect()
     }
 }
 

@@ -38,7 +38,7 @@ impl Publication {
         Ok(Self { channel: channel.into(), text: text.into(), user: user.into(), revision, ..Self::default() })
     }
 
-    /// Stands for a message of this user that will never come. It closes the subscribers of its channel, or of all.
+    /// Stands for a message of this user that will never come. It closes the subscribers of its channel, which may be a pattern, or of all.
     pub fn loss(channel: Option<Blob>, user: &str) -> Self {
         let content = if channel.is_some() { Content::Loss } else { Content::LossOfAll };
         Self { channel: channel.unwrap_or_default(), user: user.into(), content, ..Self::default() }
@@ -62,7 +62,8 @@ impl Publication {
     pub fn check(&self, user: &User) -> Result<(), String> {
         user.check(Builtin::find(b"publish").expect("PUBLISH is in the table").action(b""))?;
         let is_of_all = self.content == Content::LossOfAll;
-        user.may_subscribe(if is_of_all { b"*" } else { &self.channel }, is_of_all)
+        let is_of_own_pattern = self.content == Content::Loss && user.may_subscribe(&self.channel, true);
+        (is_of_own_pattern || user.may_subscribe(if is_of_all { b"*" } else { &self.channel }, is_of_all))
             .then_some(())
             .ok_or_else(|| "NOPERM No permissions to access a channel".into())
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
+use cellmesh_types::glob_matches;
 use itertools::Itertools;
 
 use super::announcer::FeedId;
@@ -420,6 +421,10 @@ impl Notifier {
     ) {
         let hearers = &self.messages.hearers;
         let topics = match channel {
+            Some(pattern) if pattern.iter().any(|byte| b"*?[\\".contains(byte)) => {
+                let may_match = |it: &Topic| it.is_pattern || it.name == *pattern || glob_matches(pattern, &it.name);
+                hearers.iter().filter(|(it, _)| !it.is_of_keys() && may_match(it)).map(|(_, ids)| ids).collect_vec()
+            }
             Some(channel) => Topic::matching(hearers, channel).collect_vec(),
             None => hearers.iter().filter(|(topic, _)| !topic.is_of_keys()).map(|(_, ids)| ids).collect_vec(),
         };

@@ -108,6 +108,7 @@ fn an_uncertain_write_closes_only_the_subscribers_that_it_may_have_published_to(
     let cases = [
         ("MULTI; INCR k; PUBLISH news 0; EXEC".to_owned(), [true, false]),
         (script("redis.call('PUBLISH', 'news', 0)"), [true, true]),
+        (script("redis.call(ARGV[1], 'news', 0)") + " PUBLISH", [true, true]),
         (script("return 1"), [false, false]),
     ];
     let homes = World::new().homes("k");
@@ -142,4 +143,47 @@ fn a_ship_that_went_dark_during_a_transaction_tells_of_its_message_when_it_retur
     world.run_at(FIELD, "PUBLISH other 1");
     world.rejoin(FIELD);
     assert_hears_or_is_closed(&mut world, listener);
+}
+
+/// For these two, see `journal/judging-lost-messages.md`.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
+    let mut world = World::new();
+    let listener = world.connect("c");
+    world.run(listener, "SUBSCRIBE news");
+    world.muted.insert("b");
+    world.run_at("b", "PUBLISH news 0");
+    world.crash("b");
+    assert_hears_or_is_closed(&mut world, listener);
+}
+
+/// The field cell's script publishes and gets `UNCERTAIN`.
+fn lose_the_answer_of_a_script(rules: &'static str, name: &str) {
+    let mut world = World::with(Config::default(), &[("app", "one", rules), ("all", "two", "~* &* +@all")]);
+    let listener = world.connect("c");
+    world.run(listener, "AUTH app one; SUBSCRIBE news");
+    let [publisher, bystander] = [FIELD, "c"].map(|cell| world.connect(cell));
+    world.run(bystander, "AUTH all two; SUBSCRIBE third");
+    assert_eq!(world.run(publisher, "AUTH app one; GET k"), "OK; nil");
+    let home = world.homes("k")[0];
+    world.hold_answers(home, FIELD, Duration::from_secs(5));
+    let script = format!(r#"EVAL "redis.call('incr', KEYS[1]) redis.call({name}, 'news', 0)" 1 k"#);
+    assert_eq!(world.run(publisher, &script), "-UNCERTAIN");
+    assert_eq!(world.run_at(home, "AUTH app one; GET k"), "OK; 1");
+    assert_hears_or_is_closed(&mut world, listener);
+    assert!(rules.contains("&* ") || !world.is_closed(bystander));
+}
+
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_the_message_of_an_uncertain_script_that_builds_the_commands_name() {
+    lose_the_answer_of_a_script("~* &* +@all", "'pub' .. 'lish'");
+}
+
+#[test]
+fn a_subscriber_learns_of_the_message_of_an_uncertain_script_whose_user_has_only_some_channels() {
+    for rules in ["~* &other &n* +@all", "~* &other &news +@all", "~* &other &[mn]ews +@all"] {
+        lose_the_answer_of_a_script(rules, "'publish'");
+    }
 }

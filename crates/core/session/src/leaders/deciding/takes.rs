@@ -1,4 +1,4 @@
-//! Which elements a leader has taken from lists, sets and sorted sets while another home may have had an unconfirmed pop there.
+//! Which elements a leader has taken from lists and sorted sets while another home may have had an unconfirmed pop there.
 //!
 //! That home [returns](super::returns) an element only if no such *take* names it, since it would have a second winner otherwise.
 //! Takes are noted where [rivals](super::doubts) are, in their decisions' own records.

@@ -4,9 +4,8 @@ use super::*;
 
 const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
 const RANKED: &str = "ZADD {q} 0 old 0.1 a 2 b 3 c inf d; ZPOPMIN {q}";
-const SET: &str = "SADD {q} old; SPOP {q}; SADD {q} a b c d";
 /// What fills a key, what shows it, and its pops.
-const KINDS: [(&str, &str, &[&str]); 5] = [
+const KINDS: [(&str, &str, &[&str]); 4] = [
     (
         LIST,
         "LRANGE {q} 0 -1",
@@ -15,7 +14,6 @@ const KINDS: [(&str, &str, &[&str]); 5] = [
     (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &["BZPOPMIN {q} 0", "BZPOPMAX {q} 0", "BZMPOP 0 2 {q}none {q} MAX COUNT 9"]),
     (LIST, "LRANGE {q} 0 -1", &["LPOP {q}", "RPOP {q} 2", "LMPOP 2 {q}none {q} RIGHT COUNT 3"]),
     (RANKED, "ZRANGE {q} 0 -1 WITHSCORES", &["ZPOPMIN {q}", "ZPOPMAX {q} 3", "ZMPOP 1 {q} MIN COUNT 2"]),
-    (SET, "SMEMBERS {q}", &["SPOP {q}", "SPOP {q} 9"]),
 ];
 
 /// Gives a world in which these commands have run, and the homes of `{q}`.
@@ -155,12 +153,6 @@ fn a_member_that_the_next_leader_has_given_does_not_go_back() {
     assert_eq!(world.run_at(second, "ZPOPMIN {q}"), "[a 0.1]");
     world.start_meshed(first);
     assert_eq!(world.run_at(second, "ZRANGE {q} 0 -1"), "[b c d]");
-
-    let (mut world, [first, second, _]) = filled(SET);
-    lose_uncopied(&mut world, first, "SPOP {q} 4");
-    let given = world.run_at(second, "SPOP {q}");
-    world.start_meshed(first);
-    assert_eq!(world.run_at(second, &format!("SCARD {{q}}; SISMEMBER {{q}} {given}")), "3; 0");
 }
 
 #[test]
