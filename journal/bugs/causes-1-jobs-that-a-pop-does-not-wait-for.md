@@ -51,6 +51,8 @@ So a pop now gives an element only once its cell has merged the precedents. It f
 A precedent that is neither in reach nor of a dark writer is waited for, since either news may be under way. After 10 s it counts as lost, once for each run, so that 600 lost jobs do not take 600 waits. That timer only ends a wait for what no cell is known to have.
 A field cell parks as a depot does. It is not told which other field cells are linked, so it parks their elements until the jobs are in its reach.
 
+A script that waited so was at first run again whenever anything was saved. But undoing it logs an empty entry, so it woke itself, with a sync each time. It now rests until that precedent has come.
+
 The cost is that a slow link now holds up the pop, and the elements behind it, where it held up only that worker's read.
 
 **Still open.**

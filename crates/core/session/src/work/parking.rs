@@ -5,6 +5,7 @@
 //! Every cell that has found parked elements in a list *watches* it, so they come back also if the cell that parked them does not.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use cellmesh_types::parked;
 use parking_lot::Mutex;
 
 use super::precedents::{PRECEDENTS_MAX, write_at};
-use super::{Executor, Work, encode_request};
+use super::{Caller, Executor, Script, Work, encode_request};
 use crate::Service;
 use crate::forward::{Job, Outcome, Ticket};
 use crate::leaders::Line;
@@ -32,6 +33,9 @@ const FETCHED_AHEAD: usize = 16;
 /// By then, word has come of a linked cell's write, or all know that the cell is dark.
 const NEWS_TIME: Duration = Duration::from_secs(10);
 const RUMORS_MAX: usize = 4096;
+
+/// A key, and a write to it.
+type Write = (Blob, Dot);
 
 /// Where a precedent is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +57,10 @@ pub(crate) struct Parking {
     /// The watched lists, each with how many of its parked elements the present round has passed.
     lists: Mutex<BTreeMap<Blob, usize>>,
     /// For each run, the first of its writes that has been [unannounced](Whereabouts::Unannounced) since this uptime.
-    rumors: Mutex<BTreeMap<Actor, ((Blob, Dot), Duration)>>,
+    rumors: Mutex<BTreeMap<Actor, (Write, Duration)>>,
+    /// By client: when its script came, its digest, and the precedent that it waits for.
+    stalls: Mutex<BTreeMap<u64, (Duration, u64, Write)>>,
+    stalls_end_at_ms: AtomicU64,
     waker: std::sync::OnceLock<Waker>,
 }
 
@@ -122,8 +129,37 @@ impl Executor {
         self.whereabouts(key, dot) == Whereabouts::Stranded
     }
 
+    /// Whether a pop must wait for this precedent, which is then being fetched.
+    pub(super) fn awaits_precedent(&self, write @ (key, dot): &(Blob, Dot), reader: u64, now: Now) -> bool {
+        let may_come = match self.whereabouts(key, *dot) {
+            Whereabouts::InReach => true,
+            Whereabouts::Unannounced => self.expects_news(write, now),
+            _ => false,
+        };
+        may_come && !self.poll_cover(key, &write_at(key, *dot), reader, Waker::noop(), now)
+    }
+
+    /// Whether a script's last try has found a precedent that it must still wait for. Undoing each try would cost a sync.
+    #[inline]
+    pub(super) fn is_stalled(&self, script: &Script, caller: Caller, now: Now) -> bool {
+        let may_be = now.uptime.as_millis() < self.parking.stalls_end_at_ms.load(Ordering::Relaxed).into();
+        let stall = may_be.then(|| self.parking.stalls.lock().get(&caller.writer).cloned());
+        stall.flatten().is_some_and(|(came_at, digest, write)| {
+            came_at == now.uptime.saturating_sub(caller.waited)
+                && digest == script.digest()
+                && self.awaits_precedent(&write, caller.writer, now)
+        })
+    }
+
+    pub(super) fn note_stall(&self, script: &Script, caller: Caller, write: (Blob, Dot), now: Now) {
+        let mut stalls = self.parking.stalls.lock();
+        self.parking.stalls_end_at_ms.store((now.uptime + NEWS_TIME).as_millis() as u64, Ordering::Relaxed);
+        stalls.retain(|_, (came_at, ..)| now.uptime < *came_at + NEWS_TIME);
+        stalls.insert(caller.writer, (now.uptime.saturating_sub(caller.waited), script.digest(), write));
+    }
+
     /// Whether an unannounced write is still waited for. A run that has lost one holds up pops only once.
-    pub(super) fn expects_news(&self, write: &(Blob, Dot), now: Now) -> bool {
+    fn expects_news(&self, write: &(Blob, Dot), now: Now) -> bool {
         let first = self.parking.rumors.lock().get(&write.1.actor).cloned();
         match first.filter(|((key, dot), _)| self.whereabouts(key, *dot) == Whereabouts::Unannounced) {
             Some((_, since)) => now.uptime < since + NEWS_TIME,

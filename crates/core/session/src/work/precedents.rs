@@ -78,6 +78,8 @@ struct State {
     settled: BTreeSet<(Blob, Dot)>,
     /// Those of them that have only just been merged here, so that other homes may have no word of them yet.
     merged: BTreeSet<(Blob, Dot)>,
+    /// One that the last try has found, and must wait for.
+    awaited: Option<(Blob, Dot)>,
     /// The lists whose parked elements have been seen to.
     attended: BTreeSet<Blob>,
     this_try: Try,
@@ -242,15 +244,13 @@ impl Precedents {
             has_parked |= has_any(Whereabouts::Stranded) && unless_busy(executor.park(list, now))?;
         }
         let must_fetch = has_any(Whereabouts::InReach) && !has_parked;
-        for (whereabouts, write) in lacked.into_iter().filter(|_| !has_parked) {
-            let (key, dot) = &write;
-            let is_awaited = whereabouts == Whereabouts::InReach
-                || (whereabouts == Whereabouts::Unannounced && executor.expects_news(&write, now));
-            if is_awaited && !executor.poll_cover(key, &write_at(key, *dot), reader, Waker::noop(), now) {
+        for (_, write) in lacked.into_iter().filter(|_| !has_parked) {
+            if executor.awaits_precedent(&write, reader, now) {
                 must_wait = true;
-            } else if is_awaited || whereabouts == Whereabouts::Here {
+                self.change(|state| state.awaited = Some(write.clone()));
+            } else if executor.whereabouts(&write.0, write.1) == Whereabouts::Here {
                 // A key that is only fetched is in no other home's reach.
-                unless_busy(executor.ahead.merge_fetched(key, now).map(|()| true))?;
+                unless_busy(executor.ahead.merge_fetched(&write.0, now).map(|()| true))?;
                 self.change(|state| state.merged.insert(write.clone()));
             }
             self.change(|state| state.settled.insert(write));
@@ -265,14 +265,12 @@ impl Precedents {
                 && (is_new || in_reach.covers_all(&write));
             self.change(|state| state.settled.insert((key, dot)));
         }
-        match must_wait {
-            // A field cell takes a write that is busy to wait for its disk, and so never refuses it.
-            true if executor.is_field() && waited >= executor.config.forward.leader_wait() => {
-                Err(Failure::Behind.to_string().into())
-            }
-            true => Err(Stop::Busy),
-            false => Ok(()),
-        }
+        if must_wait { Err(executor.wait_for_link(waited)) } else { Ok(()) }
+    }
+
+    /// A precedent that the last try has found, and must wait for.
+    pub(super) fn take_awaited(&self) -> Option<(Blob, Dot)> {
+        self.change(|state| state.awaited.take())
     }
 
     /// Ends a try, and gives what its client's cell must learn with the reply.
@@ -280,6 +278,16 @@ impl Precedents {
     pub fn end_try(&self) -> Option<Box<Handout>> {
         let Try { handout, .. } = std::mem::take(&mut self.state.borrow_mut().as_mut()?.this_try);
         (!handout.is_empty()).then(|| handout.into())
+    }
+}
+
+impl Executor {
+    /// What becomes of work that lacks a write. A field cell takes a busy write to wait for its disk, and so would never refuse it.
+    pub(super) fn wait_for_link(&self, waited: Duration) -> Stop {
+        match self.is_field() && waited >= self.config.forward.leader_wait() {
+            true => Failure::Behind.to_string().into(),
+            false => Stop::Busy,
+        }
     }
 }
 

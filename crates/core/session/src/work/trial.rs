@@ -224,6 +224,9 @@ impl Executor {
         protocol: Protocol,
         now: Now,
     ) -> Result<Ran, Stop> {
+        if self.is_stalled(script, caller, now) {
+            return Err(self.wait_for_link(caller.waited));
+        }
         let mut trial = Trial { due_at: script.ends_by.filter(|_| !script.is_transaction), ..Trial::default() };
         for key in script.watched_keys() {
             trial.changes.push((key.clone(), self.replica.execute(&[key], Access::Browse, now, |_, _| ())?.lsn));
@@ -243,8 +246,9 @@ impl Executor {
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let is_unknown = trial.precedents.is_unknown();
-            if is_unknown {
-                trial.precedents.find_out(self, (caller.writer, caller.waited), now)?;
+            if is_unknown && let Err(stop) = trial.precedents.find_out(self, (caller.writer, caller.waited), now) {
+                trial.precedents.take_awaited().into_iter().for_each(|it| self.note_stall(script, caller, it, now));
+                return Err(stop);
             }
             let (handout, failure) = (trial.precedents.end_try(), trial.failure.take().filter(|_| !is_unknown));
             let stop = match (result, failure, &trial.undeclared[locked_count..]) {
