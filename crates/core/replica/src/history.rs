@@ -67,20 +67,31 @@ impl Record {
             (KeyDelta::all_within(&self.keys, &span).collect(), self.removals.between(&span, &base, &upto));
         Frame { span, base, upto, swept: matches!(self.origin, Origin::Frame { swept: true, .. }), keys, removals }
     }
+}
 
-    fn memory_bytes(&self) -> usize {
+/// A record as history keeps it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Weighed {
+    /// It is shared by all links.
+    pub record: Arc<Record>,
+    /// The memory of its keys and removals, so that no link has to walk them for that.
+    pub item_bytes: usize,
+    bytes: usize,
+}
+
+impl From<Record> for Weighed {
+    fn from(record: Record) -> Self {
         let key_bytes = |delta: &KeyDelta| {
             size_of::<KeyDelta>() - size_of::<Unit>() + delta.key.len() + delta.units.iter().map(weight).sum::<usize>()
         };
-        size_of::<Self>()
-            + self.after.memory_bytes_beside(&self.before) * 2
-            + self.removals.memory_bytes()
-            + self.keys.iter().map(key_bytes).sum::<usize>()
+        let item_bytes = record.removals.memory_bytes() + record.keys.iter().map(key_bytes).sum::<usize>();
+        let bytes = size_of::<Record>() + record.after.memory_bytes_beside(&record.before) * 2 + item_bytes;
+        Self { record: Arc::new(record), item_bytes, bytes }
     }
 }
 
 /// A record with its position in history.
-type Placed = (u64, Arc<Record>);
+type Placed = (u64, Weighed);
 
 /// The synced state that links work from.
 #[derive(Clone, Debug, Default)]
@@ -100,7 +111,7 @@ pub struct Published {
 #[derive(Default)]
 pub(crate) struct History {
     pub published: Published,
-    records: VecDeque<(Arc<Record>, usize)>,
+    records: VecDeque<Weighed>,
     bytes: usize,
     /// Whether no record is pushed out, since the store cannot take them.
     pub is_kept_whole: bool,
@@ -109,16 +120,16 @@ pub(crate) struct History {
 
 impl History {
     /// Replaces all records by those that were read back from the log.
-    pub fn keep_whole(&mut self, published: Published, records: Vec<(Arc<Record>, usize)>) {
+    pub fn keep_whole(&mut self, published: Published, records: Vec<Weighed>) {
         self.feeds.restart(published.history.start);
         *self = Self { published, is_kept_whole: true, feeds: std::mem::take(&mut self.feeds), ..Self::default() };
         self.extend(records, 0);
     }
 
-    /// Takes records with their sizes, and returns those that they push out, to be freed outside the lock.
-    pub fn extend(&mut self, records: Vec<(Arc<Record>, usize)>, bytes_max: usize) -> Vec<Arc<Record>> {
-        self.bytes += records.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        for (record, _) in &records {
+    /// Takes records, and returns those that they push out, to be freed outside the lock.
+    pub fn extend(&mut self, records: Vec<Weighed>, bytes_max: usize) -> Vec<Arc<Record>> {
+        self.bytes += records.iter().map(|weighed| weighed.bytes).sum::<usize>();
+        for Weighed { record, .. } in &records {
             self.feeds.add(record, self.published.history.end, self.published.history.start);
             self.published.history.end += 1;
         }
@@ -126,18 +137,13 @@ impl History {
         let mut expelled = Vec::new();
         while self.bytes > bytes_max
             && !self.is_kept_whole
-            && let Some((record, bytes)) = self.records.pop_front()
+            && let Some(Weighed { record, bytes, .. }) = self.records.pop_front()
         {
             self.bytes -= bytes;
             self.published.history.start += 1;
             expelled.push(record);
         }
         expelled
-    }
-
-    pub fn sized(record: Record) -> (Arc<Record>, usize) {
-        let bytes = record.memory_bytes();
-        (Arc::new(record), bytes)
     }
 }
 
@@ -160,7 +166,7 @@ impl Replica {
         let history = self.history.read();
         let Range { start, end } = history.published.history;
         let (positions, next) = feed.positions(from, count_max, end);
-        let record = |position: u64| Some((position, history.records[position.checked_sub(start)? as usize].0.clone()));
+        let record = |position: u64| Some((position, history.records[position.checked_sub(start)? as usize].clone()));
         Some((positions.into_iter().map(record).collect::<Option<_>>()?, next))
     }
 
@@ -168,6 +174,6 @@ impl Replica {
     pub fn history(&self, from: u64, count_max: usize) -> Option<Vec<Arc<Record>>> {
         let history = self.history.read();
         let skipped = from.checked_sub(history.published.history.start)?.min(history.records.len() as u64);
-        Some(history.records.range(skipped as usize..).take(count_max).map(|(record, _)| record.clone()).collect())
+        Some(history.records.range(skipped as usize..).take(count_max).map(|weighed| weighed.record.clone()).collect())
     }
 }

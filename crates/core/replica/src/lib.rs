@@ -83,7 +83,7 @@ pub use fetched::FetchedWrites;
 pub use fill::{RowChunk, RowSink, RowSource, SinkError, whole_positions_in};
 pub use given_up::{GivenUpVisitor, position_of_row, rows_in_holes, writes_in_segment};
 pub use health::Event;
-pub use history::{Origin, Published, Record, Source};
+pub use history::{Origin, Published, Record, Source, Weighed};
 pub use hold::WriteHold;
 pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_MAX};
 pub use ingest::Ingestion;

@@ -11,7 +11,7 @@ use cellmesh_crdt::{
 };
 use itertools::Itertools;
 
-use crate::history::{History, Published};
+use crate::history::{Published, Weighed};
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::tail::{Commit, Merged};
 use crate::snapshot::Stored;
@@ -333,7 +333,7 @@ impl Replica {
             publisher.read(commit).expect("the block was encoded by this process");
         }
         publisher.end_writes(&RING);
-        let records = take(&mut publisher.records).into_iter().map(History::sized).collect_vec();
+        let records = take(&mut publisher.records).into_iter().map(Weighed::from).collect_vec();
         (publisher.position, publisher.sealed) = (publisher.position + records.len() as u64, 0);
         let knowledge = (!records.is_empty()).then(|| Arc::new(publisher.knowledge.clone()));
 
@@ -373,7 +373,7 @@ impl Replica {
         anew.end_writes(&RING);
         anew.end_deferred();
         anew.records.iter_mut().flat_map(|record| &mut record.keys).try_for_each(|delta| self.redeem(delta))?;
-        let records = take(&mut anew.records).into_iter().map(History::sized).collect_vec();
+        let records = take(&mut anew.records).into_iter().map(Weighed::from).collect_vec();
         (anew.position, anew.sealed) = (start + records.len() as u64, 0);
         let published = Published { knowledge: Arc::new(anew.knowledge.clone()), history: start..start, ..published };
         self.history.write().keep_whole(published, records);

@@ -106,6 +106,7 @@ impl Search {
                     continue;
                 }
                 Origin::Frame { source, upto, .. } if *source == peer && theirs.covers(upto) => (),
+                _ if piece == record.span => record.keys.iter().for_each(|delta| self.weigh(delta, &theirs)),
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
             self.has_transaction |= record.has_transaction && self.units.is_some();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Border, KeyDelta, RING, Span, Vector, overlap, probe};
-use cellmesh_replica::{Feed, Origin, Record, Replica, Source};
+use cellmesh_replica::{Feed, Origin, Record, Replica, Source, Weighed};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
@@ -149,7 +149,7 @@ impl Tail {
                 lost.extend(behind);
                 continue;
             };
-            for &(position, ref record) in &records {
+            for &(position, ref weighed @ Weighed { ref record, .. }) in &records {
                 if self.weight() >= weight_max && !self.is_in_transaction {
                     (reached, self.has_stopped_short) = (position, true);
                     break;
@@ -162,7 +162,7 @@ impl Tail {
                     }
                     let weight_before = self.weight();
                     let is_followed =
-                        cursor > position || self.take((position, record), &span, is_bulk, may_defer, weight_max);
+                        cursor > position || self.take((position, weighed), &span, is_bulk, may_defer, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -188,7 +188,7 @@ impl Tail {
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
     fn take(
         &mut self,
-        (position, record): (u64, &Arc<Record>),
+        (position, weighed @ Weighed { record, .. }): (u64, &Weighed),
         span: &Span,
         is_bulk: bool,
         may_defer: bool,
@@ -217,7 +217,7 @@ impl Tail {
             _ if echo.is_some() => Kind::Echo,
             _ => Kind::News,
         };
-        if !may_defer || !self.defer((position, record), span, kind) {
+        if !may_defer || !self.defer((position, weighed), span, kind) {
             self.stop_deferring(span);
             self.add(record, span, kind);
         }
@@ -255,7 +255,12 @@ impl Tail {
     }
 
     /// Keeps the record with the others of all that is followed around the piece, if a shared window may come of them.
-    fn defer(&mut self, (position, record): (u64, &Arc<Record>), piece: &Span, kind: Kind) -> bool {
+    fn defer(
+        &mut self,
+        (position, Weighed { record, item_bytes, .. }): (u64, &Weighed),
+        piece: &Span,
+        kind: Kind,
+    ) -> bool {
         let span = self.cursors.get_key_value(&piece.start).expect("the piece is followed").0.clone();
         let is_in_crowd = self.deferred.of(&span).map(|deferred| deferred.is_in_crowd);
         let has_room = self.deferred.weight() <= self.run_weight_max;
@@ -267,8 +272,10 @@ impl Tail {
         };
         if is_deferred {
             is_in_crowd.is_none().then(|| self.stop_deferring(&span));
-            let weight = KeyDelta::reaching(&record.keys, piece).map(weight::of_key).sum::<usize>()
-                + if record.span == *piece { record.removals.memory_bytes() } else { 0 };
+            let weight = match record.span == *piece {
+                true => *item_bytes,
+                false => KeyDelta::reaching(&record.keys, piece).map(weight::of_key).sum(),
+            };
             self.deferred.push(&span, Waiting { position, record: record.clone(), weight: weight.max(1), kind });
         }
         is_deferred
