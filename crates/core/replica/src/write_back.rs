@@ -60,6 +60,15 @@ impl Replica {
         if is_there { Ok(false) } else { self.write_back_with(&mut unstored, || Ok(None)) }
     }
 
+    /// Writes back even if nothing has changed, so that the replica lets go of its snapshot of the store.
+    pub fn renew_snapshot(&self) -> Result<bool, Refusal> {
+        self.health()?;
+        self.write_back_with(&mut self.write_backs.unstored_cut.lock(), || {
+            self.log.append_nothing(0);
+            Ok(None)
+        })
+    }
+
     /// Makes history reach back to a store that takes no writes, unless the log cannot be read either.
     pub(crate) fn bridge_to_store(&self) {
         let _unstored = self.write_backs.unstored_cut.lock();

@@ -3,9 +3,12 @@
 //! This crate moves bytes. What they mean is up to `cellmesh-replica`.
 
 mod aside;
+mod ballast;
+mod blob_files;
 mod folder;
 mod given_up;
 mod ingest;
+mod joining;
 mod manifest;
 mod options;
 mod parity;

@@ -73,6 +73,11 @@ impl StoreConfig {
         4 * self.first_level_bytes()[1]
     }
 
+    /// About the largest blob file that a flush makes.
+    pub(crate) fn flushed_blob_file_bytes(&self, folder: &Path) -> u64 {
+        blob_file_bytes(folder).min(self.memtable_bytes() as u64)
+    }
+
     /// What suits flushes like this one, in a store of this size.
     pub(crate) fn first_level(&self, items: Written, payloads: Written, stored_bytes: u64) -> FirstLevel {
         let is_large = items.rows as usize >= self.memtable_bytes() / LARGE_FLUSH_BYTES_PER_ROW
@@ -133,7 +138,7 @@ fn database(config: &StoreConfig) -> Options {
     // A flush that syncs as it goes does not stall the log's syncs with one large one at its end.
     options.set_bytes_per_sync(MIB as u64);
     // A file beyond this is opened anew for each read. A quarter of them are reached without a lock.
-    // Each flush makes a blob file, so a small cell has many, and a sweep reads them all in turn.
+    // A small cell has small blob files, and a sweep reads them all in turn.
     let files_max = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
     options.set_max_open_files((config.memory_bytes / (4 * KIB)).clamp(1024, 1 << 20).min(files_max) as i32);
     // The default starts sixteen threads for each table, and aborts the process if it cannot.

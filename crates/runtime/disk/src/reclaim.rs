@@ -3,16 +3,17 @@
 //! A large payload lies in a blob file, and a small table says where. RocksDB learns that a payload is garbage only when a
 //! compaction of those tables meets the row that replaced it, and frees a file only once it has moved out all that is left
 //! there. It moves payloads only out of its oldest files, which may have no garbage. So the store has *sweeps*: each
-//! compacts all those tables, and empties the oldest files while there is too much garbage in any.
+//! compacts all those tables, and empties the oldest files while there is too much garbage in any. Between sweeps, small files
+//! are [joined](crate::joining).
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use cellmesh_replica::{StorageError, Store, Table};
+use cellmesh_replica::{Replica, StorageError, Store, Table};
 use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
-use crate::aside::names_in;
+use crate::blob_files::BlobFile;
+use crate::joining::Joiner;
 use crate::options::table_name;
 use crate::rocks::{RocksStore, Written, family, holds_payloads, storage_error};
 use crate::segment_files::{free_bytes, is_short_of_room};
@@ -23,8 +24,12 @@ const GARBAGE_PERCENT_MIN: u64 = 1;
 /// A sweep empties at most this part of them, and of the free space, since it frees nothing until its end.
 const FILES_SHARE: u64 = 8;
 const ROOM_SHARE: u64 = 2;
-/// A few changes may have replaced large payloads. Sweeps that only look for such take this part of the time.
+/// A few changes may have replaced large payloads. Sweeps that only look for such take this part of the time, or the second
+/// while nothing is deleted.
 const TIME_SHARE: u32 = 100;
+const TIME_SHARE_WITHOUT_DELETIONS: u32 = 1000;
+/// A sweep that frees joined files rewrites all tables. It is due once it frees one for each so many bytes of those, or half of all.
+const TABLE_BYTES_PER_JOINED_FILE: u64 = 256 << 10;
 /// Nor does one begin so soon after a backlog or a fill has brought a table. It would copy them all while more come.
 const INGESTION_REST: Duration = Duration::from_secs(3);
 /// How many files of tables one step compacts, of payloads and of items.
@@ -39,7 +44,11 @@ pub(crate) struct Reclaimer {
     /// What went to the payloads and the items since the last sweep of each began.
     payloads: Written,
     items: Written,
-    rests_until: Instant,
+    /// When the last sweep that only looked ended, and how long it took.
+    last_look: (Instant, Duration),
+    joiner: Joiner,
+    /// How many files have been joined since a sweep last freed such, and the store's sequence number after that.
+    joined: (u64, u64),
 }
 
 struct Sweep {
@@ -48,21 +57,41 @@ struct Sweep {
     from: Vec<u8>,
     /// The number of the last blob file to be emptied.
     last_emptied: Option<u64>,
+    /// Whether it also rewrites the tables that no later row overlaps.
+    is_thorough: bool,
     took: Duration,
+}
+
+fn is_ingesting(store: &RocksStore) -> bool {
+    store.ingested_at.lock().is_some_and(|at| at.elapsed() < INGESTION_REST)
 }
 
 impl Reclaimer {
     /// For the store in this folder. Nothing tells what its last run had left to do.
     pub fn new(folder: &Path) -> Self {
         let unknown = Written { bytes: 0, rows: 1, deletions: 1 };
-        let (folder, rests_until) = (folder.to_owned(), Instant::now());
-        Self { folder, sweep: None, is_emptying: false, payloads: unknown, items: unknown, rests_until }
+        Self {
+            folder: folder.to_owned(),
+            sweep: None,
+            is_emptying: false,
+            payloads: unknown,
+            items: unknown,
+            last_look: (Instant::now(), Duration::ZERO),
+            joiner: Joiner::default(),
+            joined: (0, 0),
+        }
     }
 
     /// Takes a step, and returns whether one was due.
-    pub fn step(&mut self, store: &RocksStore) -> Result<bool, StorageError> {
+    pub fn step(&mut self, store: &RocksStore, replica: &Replica) -> Result<bool, StorageError> {
         let Some(mut sweep) = self.sweep.take().map_or_else(|| self.due_sweep(store), |it| Ok(Some(it)))? else {
-            return Ok(false);
+            let count = if is_ingesting(store) { 0 } else { self.joiner.step(store)? };
+            if count > 0 {
+                self.joined = (self.joined.0 + count, store.database().latest_sequence_number());
+                // Its snapshot keeps the files. If the disk is full, the next write-back lets go of it.
+                _ = replica.renew_snapshot();
+            }
+            return Ok(count > 0);
         };
         let began = Instant::now();
         let has_more = self.compact_next(&mut sweep, store)?;
@@ -70,8 +99,10 @@ impl Reclaimer {
         if has_more {
             self.sweep = Some(sweep);
         } else if sweep.last_emptied.is_none() && sweep.table == Table::Payloads {
-            self.rests_until = Instant::now() + sweep.took * TIME_SHARE;
-        } else if sweep.last_emptied.is_some() && self.blob_files()?.first().map(|it| it.0) <= sweep.last_emptied {
+            self.last_look = (Instant::now(), sweep.took);
+        } else if sweep.last_emptied.is_some()
+            && BlobFile::list(&self.folder)?.first().map(|it| it.number) <= sweep.last_emptied
+        {
             // A reader keeps the files, or the compaction failed. Another sweep at once would do no better.
             return Ok(false);
         }
@@ -90,45 +121,43 @@ impl Reclaimer {
             |bytes| spare_bytes.clamp(bytes / 100 * GARBAGE_PERCENT_MIN, bytes / 100 * GARBAGE_PERCENT_MAX);
         let allowed_bytes = allowed_of(all_bytes);
         self.is_emptying = garbage_bytes > if self.is_emptying { allowed_bytes / 2 } else { allowed_bytes };
-        let rests_until =
-            store.ingested_at.lock().map_or(self.rests_until, |at| self.rests_until.max(at + INGESTION_REST));
+        let time_share = if self.payloads.deletions > 0 { TIME_SHARE } else { TIME_SHARE_WITHOUT_DELETIONS };
+        let has_rested = self.last_look.0.elapsed() >= self.last_look.1 * time_share && !is_ingesting(store);
         let table_bytes = store.property(Table::Payloads, "rocksdb.live-sst-files-size");
         let unknown_bytes = self.payloads.rows * ((all_bytes + table_bytes) / rows.max(1));
         // A look rewrites ingested tables, so those count as what it may hide in.
-        let is_look_due = unknown_bytes > allowed_of(all_bytes + table_bytes) / 4
-            || (unknown_bytes > 0 && (is_short || Instant::now() >= rests_until));
-        let sweep = |table, last_emptied| Sweep { table, from: Vec::new(), last_emptied, took: Duration::ZERO };
+        let is_look_due =
+            unknown_bytes > allowed_of(all_bytes + table_bytes) / 4 || (unknown_bytes > 0 && (is_short || has_rested));
+        let sweep =
+            |table| Sweep { table, from: Vec::new(), last_emptied: None, is_thorough: false, took: Duration::ZERO };
         let room_bytes = free_bytes / ROOM_SHARE;
         let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };
-        if last_emptied.is_some() || is_look_due {
+        let frees_joined = self.joined.0 > (table_bytes / TABLE_BYTES_PER_JOINED_FILE).min(store.blob_file_count() / 2)
+            && store.property(Table::Payloads, "rocksdb.oldest-snapshot-sequence") >= self.joined.1
+            && !is_ingesting(store);
+        if frees_joined {
+            self.joined.0 = 0;
+        }
+        let is_thorough = last_emptied.is_some() || frees_joined;
+        if is_thorough || is_look_due {
             self.payloads = Written::default();
-            return Ok(Some(sweep(Table::Payloads, last_emptied)));
+            return Ok(Some(Sweep { last_emptied, is_thorough, ..sweep(Table::Payloads) }));
         }
         // RocksDB compacts the items as they grow, which they do not on a full disk.
         let are_items_due = is_short && self.items.deletions > 0;
-        Ok(are_items_due.then(|| self.items = Written::default()).map(|()| sweep(Table::Items, None)))
+        Ok(are_items_due.then(|| self.items = Written::default()).map(|()| sweep(Table::Items)))
     }
 
     /// The last of the oldest blob files that together have about the wanted size, and surely fit the room.
     fn oldest(&self, wanted_bytes: u64, room_bytes: u64) -> Result<Option<u64>, StorageError> {
         let (mut last, mut sum_bytes) = (None, 0);
-        for (number, bytes) in self.blob_files()? {
+        for BlobFile { number, bytes } in BlobFile::list(&self.folder)? {
             if sum_bytes > wanted_bytes || sum_bytes + bytes > room_bytes {
                 break;
             }
             (last, sum_bytes) = (Some(number), sum_bytes + bytes);
         }
         Ok(last)
-    }
-
-    /// The number and size of each, the oldest first.
-    fn blob_files(&self) -> Result<Vec<(u64, u64)>, StorageError> {
-        let describe = |name: String| {
-            Some((name.strip_suffix(".blob")?.parse().ok()?, fs::metadata(self.folder.join(&name)).ok()?.len()))
-        };
-        let mut files = Vec::from_iter(names_in(&self.folder)?.into_iter().filter_map(describe));
-        files.sort_unstable();
-        Ok(files)
     }
 
     /// Returns whether the sweep goes on.
@@ -147,10 +176,12 @@ impl Reclaimer {
         let (family, mut options) = (family(database, sweep.table), CompactOptions::default());
         let set = |options: &[(&str, &str)]| database.set_options_cf(family, options).map_err(storage_error);
         if let Some(last_emptied) = sweep.last_emptied {
-            let files = self.blob_files()?;
-            let count = files.partition_point(|(number, _)| *number <= last_emptied);
+            let files = BlobFile::list(&self.folder)?;
+            let count = files.partition_point(|file| file.number <= last_emptied);
             let share = ((count as f64 + 0.5) / files.len() as f64).min(1.0).to_string();
             set(&[("enable_blob_garbage_collection", "true"), ("blob_garbage_collection_age_cutoff", &share)])?;
+        }
+        if sweep.is_thorough {
             options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         }
         database.compact_range_cf_opt(family, Some(&sweep.from), Some(last), &options);

@@ -28,6 +28,9 @@ const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
 /// the writes that are under way, for the store to flush them, and for deleting.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// On a disk with few inodes left, so many stand for the reserve, so that it counts as full before a file cannot be made.
+const RESERVE_INODES: u64 = 128;
+const FEW_INODES: u64 = 32 * RESERVE_INODES;
 /// Merges ask for the free space several times for each frame. While there is this much, an answer holds for this long.
 const AMPLE_BYTES: u64 = 4 << 30;
 const AMPLE_TIME: Duration = Duration::from_millis(100);
@@ -76,7 +79,7 @@ impl Writer {
 }
 
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
-    Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
+    space_of(folder).map(|space| space.free_bytes)
 }
 
 /// The free space below which the disk counts as full.
@@ -87,11 +90,12 @@ pub(crate) fn reserve_bytes(folder: &Path) -> u64 {
 pub(crate) fn space_of(folder: &Path) -> io::Result<Space> {
     let disk = rustix::fs::statvfs(folder)?;
     let total_bytes = disk.f_blocks * disk.f_frsize;
-    Ok(Space {
-        free_bytes: disk.f_bavail * disk.f_frsize,
-        reserve_bytes: RESERVE_BYTES.min(total_bytes / 20),
-        total_bytes,
-    })
+    let (mut free_bytes, reserve_bytes) = (disk.f_bavail * disk.f_frsize, RESERVE_BYTES.min(total_bytes / 20));
+    // A file system that makes inodes as it needs them counts none.
+    if disk.f_files > 0 && disk.f_favail < FEW_INODES {
+        free_bytes = free_bytes.min(disk.f_favail * reserve_bytes / RESERVE_INODES);
+    }
+    Ok(Space { free_bytes, reserve_bytes, total_bytes })
 }
 
 /// Whether a field cell with this disk would soon merge no more. Room that can be given back is then worth any work.

@@ -4,12 +4,13 @@
 
 mod pinned;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::{StatVfsMountFlags, fstatvfs};
+use rustix::fs::{StatVfsMountFlags, fstatvfs, syncfs};
 use tempfile::NamedTempFile;
 use walkdir::WalkDir;
 
@@ -57,6 +58,9 @@ pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
 
 /// Saves a folder and all that this process may read in it, so many levels down. A copy leaves none of it synced.
 pub fn sync_tree(folder: &Path, depth_max: usize) -> io::Result<()> {
+    /// Each sync flushes the disk's cache. For more files it is quicker to sync their whole file systems, others' files too.
+    const SINGLE_SYNCS_MAX: usize = 2000;
+    let mut stored = Vec::new();
     for entry in WalkDir::new(folder).follow_links(true).max_depth(depth_max) {
         // A link to a folder above leads to nothing new.
         if entry.as_ref().is_err_and(|error| error.loop_ancestor().is_some()) {
@@ -64,11 +68,18 @@ pub fn sync_tree(folder: &Path, depth_max: usize) -> io::Result<()> {
         }
         // Opening a socket would fail, and opening a pipe would wait.
         let is_stored = |entry: &walkdir::DirEntry| entry.file_type().is_file() || entry.file_type().is_dir();
-        if let Some(entry) = if_readable(entry.map_err(io::Error::from))?.filter(is_stored) {
-            if_readable(sync(entry.path()))?;
+        stored.extend(if_readable(entry.map_err(io::Error::from))?.filter(is_stored));
+    }
+    if stored.len() <= SINGLE_SYNCS_MAX {
+        return stored.iter().try_for_each(|entry| if_readable(sync(entry.path())).map(drop));
+    }
+    let mut systems = BTreeMap::new();
+    for entry in stored.iter().filter(|entry| entry.file_type().is_dir() || entry.path_is_symlink()) {
+        if let Some(file) = if_readable(File::open(entry.path()))? {
+            systems.insert(file.metadata()?.dev(), file);
         }
     }
-    Ok(())
+    systems.values().try_for_each(|file| Ok(syncfs(file)?))
 }
 
 fn if_readable<T>(result: io::Result<T>) -> io::Result<Option<T>> {

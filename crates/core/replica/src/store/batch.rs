@@ -152,7 +152,7 @@ impl Batch {
     }
 
     /// Writes a row, or with no value deletes it.
-    pub(crate) fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+    pub fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
         self.own.set(table, key, value);
     }
 

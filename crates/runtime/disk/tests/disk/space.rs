@@ -1,6 +1,11 @@
 //! The store stays near the size of its data, however that is replaced or deleted.
 
 use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_disk::Disk;
@@ -13,7 +18,7 @@ use crate::support::{files, key, open, read};
 const VALUE_BYTES: u64 = 4000;
 
 struct Store {
-    disk: Disk,
+    disk: Arc<Disk>,
     folder: TempDir,
     /// The size and the round of each key's last value.
     values: Vec<(u64, u64)>,
@@ -28,11 +33,16 @@ fn noise(index: usize, (bytes, round): (u64, u64)) -> Option<Blob> {
 impl Store {
     fn new() -> Self {
         let folder = tempfile::tempdir().expect("a folder");
-        Self { disk: open(folder.path(), 1), folder, values: vec![(0, 0); 20_000], round: 0 }
+        Self { disk: open(folder.path(), 1).into(), folder, values: vec![(0, 0); 20_000], round: 0 }
     }
 
     /// Gives these keys values of this size, or deletes them, and then does as a cell would.
     fn set(&mut self, indexes: impl Iterator<Item = usize>, bytes: u64) {
+        self.flush(indexes, bytes);
+        while self.disk.reclaim() {}
+    }
+
+    fn flush(&mut self, indexes: impl Iterator<Item = usize>, bytes: u64) {
         self.round += 1;
         for index in indexes {
             self.values[index] = (bytes, self.round);
@@ -49,7 +59,6 @@ impl Store {
             }
         }
         self.disk.replica().trim_log().expect("the store is flushed");
-        while self.disk.reclaim() {}
     }
 
     #[track_caller]
@@ -62,6 +71,23 @@ impl Store {
             "{data_bytes} bytes take {stored_bytes} in round {}",
             self.round
         );
+    }
+
+    fn blob_files(&self) -> Vec<PathBuf> {
+        let files = files(&self.folder.path().join("store")).into_iter();
+        files.filter(|file| file.extension().is_some_and(|it| it == "blob")).collect()
+    }
+
+    /// RocksDB deletes files a moment after they fall free.
+    #[track_caller]
+    fn check_blob_file_count(&self, count_max: usize) {
+        let is_reached = |_| {
+            self.blob_files().len() <= count_max || {
+                std::thread::sleep(Duration::from_millis(10));
+                false
+            }
+        };
+        assert!((0..1000).any(is_reached), "{} files in round {}", self.blob_files().len(), self.round);
     }
 
     fn check_values(&self) {
@@ -104,4 +130,53 @@ fn small_values_that_are_saved_again_and_again_leave_little_garbage() {
     }
     store.check_size();
     store.check_values();
+}
+
+#[test]
+fn a_trickle_of_values_leaves_few_files_and_the_large_ones_in_peace() {
+    let mut store = Store::new();
+    store.set(1000..2000, 4 * VALUE_BYTES);
+    let large = store.blob_files().into_iter().max_by_key(|file| file.metadata().map(|it| it.len()).ok());
+    for index in 0..100 {
+        store.set(index..index + 1, VALUE_BYTES);
+        store.check_blob_file_count(20);
+    }
+    assert!(large.is_some_and(|file| file.exists()));
+    store.check_values();
+}
+
+#[test]
+fn many_files_that_an_earlier_run_left_are_joined_around_a_damaged_one() {
+    let mut store = Store::new();
+    (0..60).for_each(|index| store.flush(index..index + 1, VALUE_BYTES));
+    let damaged = store.blob_files().into_iter().min().expect("each flush has left a file");
+    let mut bytes = std::fs::read(&damaged).expect("it is there");
+    bytes[2000] ^= 1;
+    std::fs::write(&damaged, bytes).expect("it is written");
+    while store.disk.reclaim() {}
+    store.check_blob_file_count(2);
+    assert!(damaged.exists());
+    store.set(0..1, VALUE_BYTES);
+    store.check_values();
+}
+
+#[test]
+fn joining_brings_back_no_value_that_is_replaced_or_deleted_meanwhile() {
+    let (mut store, is_done) = (Store::new(), AtomicBool::new(false));
+    let disk = store.disk.clone();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                if !disk.reclaim() {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+        });
+        for round in 0..120 {
+            store.flush((round % 11..2000).step_by(11), if round % 7 == 6 { 0 } else { 1200 });
+        }
+        is_done.store(true, Relaxed);
+    });
+    drop((disk, store.disk));
+    Store { disk: open(store.folder.path(), 2).into(), ..store }.check_values();
 }
