@@ -97,7 +97,7 @@ spec:
             limits: { memory: 8Gi }
           # There is no liveness probe: a restart would mend nothing that /health reports.
           readinessProbe:
-            httpGet: { path: /health, port: 7380 }
+            httpGet: { path: /ready, port: 7380 }
             periodSeconds: 2
           volumeMounts:
             - { name: volume, mountPath: /volume }

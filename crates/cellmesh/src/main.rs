@@ -6,6 +6,7 @@ mod checks;
 mod client;
 mod courier;
 mod given_up;
+mod log;
 mod progress;
 mod provision;
 mod serve;
@@ -85,7 +86,7 @@ fn main() -> ExitCode {
     cellmesh_server::allow_huge_pages(false);
     let result = match Command::parse() {
         Command::Provision(arguments) => provision::run(&arguments),
-        Command::Serve(arguments) => serve::run(*arguments),
+        Command::Serve(arguments) => return serve::run(*arguments),
         Command::Drill(options) => checks::drill(options),
         Command::Storm(options) => checks::storm(options),
         Command::Faults(options) => checks::faults(options),

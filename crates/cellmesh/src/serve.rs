@@ -1,9 +1,11 @@
 //! `cellmesh serve`: the process around one cell, with its threads, logs and signals.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 use std::{panic, process, thread};
 
@@ -17,6 +19,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
+
+use crate::log;
 
 /// Tasks end at once, but a thread that waits for a disk may not.
 const TASKS_END_TIME_MAX: Duration = Duration::from_millis(250);
@@ -72,8 +76,17 @@ pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
     if size < MEMORY_MIN { Err(format!("a busy cell cannot stay within less than {MEMORY_MIN}")) } else { Ok(size) }
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    start_logging(&arguments);
+pub fn run(arguments: Arguments) -> ExitCode {
+    if let Err(error) = start_logging(&arguments) {
+        eprintln!("error: cannot start a thread: {error}");
+        return ExitCode::FAILURE;
+    }
+    let result = run_cell(arguments).inspect(|()| tracing::info!("stopped"));
+    log::end(&result.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_cell(arguments: Arguments) -> Result<()> {
     stop_on_panic();
     check_machine()?;
     raise_open_file_limit()?;
@@ -95,9 +108,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let runtime = runtime(threads)?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
     runtime.shutdown_timeout(TASKS_END_TIME_MAX);
-    // The links' threads run until the process ends, and must log nothing after the line that says how it ended.
-    std::mem::forget(io::stderr().lock());
-    result.inspect(|()| tracing::info!("stopped"))
+    result
 }
 
 /// Refuses a machine on which the cell would crash later.
@@ -184,25 +195,28 @@ fn start_again(why: &str) -> Result<()> {
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
     // An upgrade may have replaced the program's file.
     let program = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    log::drain();
     Err(process::Command::new(program).args(arguments).env(STARTED_AGAIN, "1").exec()).context("cannot start again")
 }
 
-fn start_logging(arguments: &Arguments) {
-    // With internal errors on, a log that cannot be written, as on a full disk, would panic the cell.
-    let logs = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+fn start_logging(arguments: &Arguments) -> io::Result<()> {
+    // It would write internal errors straight to standard error.
+    let logs = tracing_subscriber::fmt::layer().with_writer(|| log::Log).log_internal_errors(false);
     let filtered = tracing_subscriber::registry().with(arguments.log.clone());
     if arguments.log_json {
         filtered.with(logs.json().flatten_event(true)).init();
     } else {
         filtered.with(logs.with_ansi(io::stderr().is_terminal())).init();
     }
+    log::start()
 }
 
 /// A panic is a broken invariant. If only its task ended, the rest of the cell could spread the damage to its peers.
 fn stop_on_panic() {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    panic::set_hook(Box::new(|panic| {
+        let trace = Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+        let trace = trace.map(|trace| trace.to_string()).unwrap_or_default();
+        log::end(&format!("thread '{}' {panic}\n{trace}", thread::current().name().unwrap_or("<unnamed>")));
         process::abort();
     }));
 }

@@ -22,12 +22,17 @@ async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBu
 }
 
 /// Gives a provisioned cell a disk of so many MiB, 48 of them taken by the file whose path is returned.
-///
-/// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
 pub async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Result<(Child, PathBuf)> {
+    let (holder, disk) = mount_disk(cluster, cell, &format!("size={mebibytes}m")).await?;
+    fs::write(disk.join("filler"), vec![0; 48 << 20])?;
+    Ok((holder, disk.join("filler")))
+}
+
+/// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
+pub async fn mount_disk(cluster: &Cluster, cell: &str, options: &str) -> Result<(Child, PathBuf)> {
     let (data, mount_point) = (cluster.folder(cell).join("data"), cluster.folder(cell).join("small"));
     fs::create_dir(&mount_point)?;
-    let script = &format!("mount -t tmpfs -o size={mebibytes}m none \"$0\" && echo && read -r _");
+    let script = &format!("mount -t tmpfs -o {options} none \"$0\" && echo && read -r _");
     let mut command = Command::new("unshare");
     command.args(["-rm", "sh", "-c", script]).arg(&mount_point).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut holder = command.spawn()?;
@@ -35,8 +40,7 @@ pub async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Resul
     let disk = PathBuf::from(format!("/proc/{}/root{}", holder.id().context("no process")?, mount_point.display()));
     _ = fs::remove_dir(&data);
     symlink(&disk, data)?;
-    fs::write(disk.join("filler"), vec![0; 48 << 20])?;
-    Ok((holder, disk.join("filler")))
+    Ok((holder, disk))
 }
 
 #[tokio::test(flavor = "multi_thread")]

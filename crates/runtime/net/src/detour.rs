@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::time::timeout;
 
 use crate::NetError;
+use crate::budget::Pass;
 use crate::dial::{first_of_addresses, open, secure};
 use crate::handshake::{Answer, Hello, Secured};
 use crate::network::Shared;
@@ -29,8 +30,13 @@ const BUFFER_BYTES: usize = 16 * 1024;
 pub(crate) type Route = Vec<CellId>;
 
 /// Dials the peer by the route.
-pub(crate) async fn connect(network: Arc<Shared>, peer: CellId, route: Route) -> Result<Secured, NetError> {
-    let mut secured = crate::dial::connect(network.clone(), route.first().unwrap_or(&peer).clone()).await?;
+pub(crate) async fn connect(
+    network: Arc<Shared>,
+    peer: CellId,
+    route: Route,
+    pass: Arc<Pass>,
+) -> Result<Secured, NetError> {
+    let mut secured = crate::dial::connect(network.clone(), route.first().unwrap_or(&peer).clone(), pass).await?;
     for (carrier, next) in route.iter().zip(route.iter().skip(1).chain([&peer])) {
         secured.write(&Hello { stamp: network.next_stamp(), joins: None, onward: Some(next.clone()) }).await?;
         secured.read::<Answer>().await?.welcome()?;
@@ -48,7 +54,7 @@ pub(crate) async fn carry(network: Arc<Shared>, mut from: Secured, to: CellId) -
     });
     let permit = network.permit_to_carry(&from.peer.name).filter(|_| may_carry);
     let Some(permit) = permit else { return from.refuse(format!("{} carries no link to {to}", network.name)).await };
-    let onward = first_of_addresses(&network, &to, |network, address, turn| {
+    let (onward, _) = first_of_addresses(&network, &to, |network, address, turn| {
         let to = to.clone();
         async move { open(&network, &to, &address, turn).await }
     })

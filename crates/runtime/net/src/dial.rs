@@ -3,33 +3,34 @@
 //! Attempts overlap. One that went into a silently cut link may hang for a long time, and so may a good one on a slow
 //! link; rather than guess which is which, a new attempt starts every second or so while the older ones go on.
 //! Each starts at the next address of the peer's name, so a silent one costs about a second, and only once.
-//! When the cell's line comes back, every dial tries at once.
+//! When the cell's line comes back, every dial tries at once. A field cell's attempts share a [budget](crate::budget).
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::budget::{Pass, Purpose};
 use crate::detour::Route;
 use crate::handshake::Secured;
 use crate::network::Shared;
 use crate::socket::Socket;
 use crate::{NetError, detour};
 
-/// The most that a handshake may take. With the pauses below, it also bounds the attempts under way.
+/// The most that a handshake may take, unless the line is known to be slow. With the pauses below, it also bounds the attempts under way.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
 /// The pause between dials doubles from the first to the second, which bounds how late a returning line is found.
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(1500);
 const DIRECT_GRACE: Duration = Duration::from_secs(1);
+/// A connection that has waited this long for its turn is opened anew for it, since its peer would give it up.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// When the next attempt may start. It outlives one [`dial`], so that a link that keeps breaking backs off too.
 pub(crate) struct Backoff {
@@ -60,7 +61,7 @@ impl Backoff {
 }
 
 /// The attempts under way. Dropping it abandons them.
-pub(crate) type Attempts = JoinSet<Result<Result<Secured, NetError>, Elapsed>>;
+pub(crate) type Attempts = JoinSet<Option<Result<Secured, NetError>>>;
 
 /// Returns the first attempt that succeeds.
 pub(crate) async fn dial(
@@ -78,11 +79,20 @@ pub(crate) async fn dial(
             Ok(()) = returned_at.changed() => {}
             () = sleep_until(backoff.next_at) => {
                 backoff.wait(PAUSE_MAX);
-                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone(), network.take_route(peer))));
+                let purpose = match attempts.len() {
+                    0 if network.is_newly_dialed(peer) => Purpose::First,
+                    0 => Purpose::Retry,
+                    _ => Purpose::Extra,
+                };
+                if purpose != Purpose::Extra || !network.budget.is_busy_with(peer) {
+                    let pass = network.budget.pass(peer, purpose);
+                    attempts.spawn(attempt(network.clone(), peer.clone(), network.take_route(peer), pass));
+                }
             }
-            Some(Ok(result)) = attempts.join_next() => match result.unwrap_or(Err(NetError::Silent)) {
-                Ok(secured) => return secured,
-                Err(error) => {
+            Some(Ok(result)) = attempts.join_next() => match result {
+                None => {}
+                Some(Ok(secured)) => return secured,
+                Some(Err(error)) => {
                     network.note_failure(peer, &error);
                     if attempts.is_empty() {
                         backoff.failed();
@@ -93,10 +103,26 @@ pub(crate) async fn dial(
     }
 }
 
-/// Tries the direct way, and beside it any route.
-pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId, route: Route) -> Result<Secured, NetError> {
-    let direct = connect(network.clone(), peer.clone());
-    if route.is_empty() { direct.await } else { prefer(direct, detour::connect(network, peer, route)).await }
+/// Tries the direct way, and beside it any route. Returns nothing if it gives up too soon to know.
+pub(crate) async fn attempt(
+    network: Arc<Shared>,
+    peer: CellId,
+    route: Route,
+    pass: Arc<Pass>,
+) -> Option<Result<Secured, NetError>> {
+    pass.turn().await;
+    let direct = connect(network.clone(), peer.clone(), pass.clone());
+    let both = async {
+        if route.is_empty() {
+            direct.await
+        } else {
+            prefer(direct, detour::connect(network, peer, route, pass.clone())).await
+        }
+    };
+    tokio::select! {
+        result = both => Some(result),
+        has_failed = pass.expiry() => has_failed.then_some(Err(NetError::Silent)),
+    }
 }
 
 /// A carried link ends as soon as the direct way works, and the answers under way are then lost. So that gets a moment more.
@@ -115,10 +141,24 @@ async fn prefer<T, E>(
     }
 }
 
-pub(crate) async fn connect(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
-    first_of_addresses(&network, &peer, |network, address, turn| {
-        let peer = peer.clone();
-        async move { secure(&network, open(&network, &peer, &address, turn).await?, &peer, &address).await }
+pub(crate) async fn connect(network: Arc<Shared>, peer: CellId, pass: Arc<Pass>) -> Result<Secured, NetError> {
+    first_of_addresses(&network, &peer, |network, name, turn| {
+        let (peer, pass) = (peer.clone(), pass.clone());
+        async move {
+            let (mut socket, mut address) = open(&network, &peer, &name, turn).await?;
+            pass.note_connected(socket.info()?.smoothed_round_trip);
+            if timeout(IDLE_TIME_MAX, pass.turn()).await.is_err() {
+                drop(socket);
+                pass.turn().await;
+                (socket, address) = open(&network, &peer, &name, turn).await?;
+            }
+            let secured = secure(&network, socket, &peer, &name).await?;
+            network.names.note_working(&name, address);
+            if secured.peer.tier == Tier::Core {
+                pass.note_secured(secured.round_trip);
+            }
+            Ok(secured)
+        }
     })
     .await
 }
@@ -145,21 +185,24 @@ async fn first_success<T: 'static>(mut tries: JoinSet<Result<T, NetError>>) -> R
     result
 }
 
-pub(crate) async fn open(network: &Shared, peer: &CellId, address: &str, turn: usize) -> Result<Socket, NetError> {
-    let mut found = resolve(address).await?;
-    // A name server may turn them too.
-    found.sort_unstable();
-    let first = turn.checked_rem(found.len()).unwrap_or(0);
+pub(crate) async fn open(
+    network: &Shared,
+    peer: &CellId,
+    name: &str,
+    turn: usize,
+) -> Result<(Socket, SocketAddr), NetError> {
+    let mut found = network.names.resolve(name).await?;
+    let first = turn % found.len();
     found.rotate_left(first);
     let segment_bytes = network.stalls.lock().segment_bytes(peer, Instant::now().into_std());
-    let mut result = Err(io::Error::new(io::ErrorKind::InvalidInput, "the name has no address"));
+    let mut failure = None;
     for address in found {
-        result = connect_to(address, segment_bytes).await;
-        if result.is_ok() {
-            break;
+        match connect_to(address, segment_bytes).await {
+            Ok(stream) => return Ok((Socket::new(stream, network.traffic.clone())?, address)),
+            Err(error) => failure = Some(error),
         }
     }
-    Ok(Socket::new(result?, network.traffic.clone())?)
+    Err(failure.expect("a name that resolves has an address").into())
 }
 
 async fn connect_to(address: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
@@ -172,25 +215,15 @@ async fn connect_to(address: SocketAddr, segment_bytes: Option<u32>) -> io::Resu
 
 pub(crate) async fn secure(network: &Shared, socket: Socket, peer: &CellId, place: &str) -> Result<Secured, NetError> {
     let started = Instant::now();
+    socket.discard_on_close(true)?;
     let (stream, identity) = network.tls().connect(socket).await?;
+    stream.get_ref().0.discard_on_close(false)?;
     if identity.name != *peer {
         return Err(NetError::Refused(format!("the cell at {place} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
     network.note_answer(&identity);
     Ok(Secured::new(stream, identity, started.elapsed(), network.oldest_protocol()))
-}
-
-/// A name server that is out of reach holds a lookup for many seconds, which the runtime's few blocking threads cannot spare.
-async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(address) = address.parse() {
-        return Ok(vec![address]);
-    }
-    let (name, (found, result)) = (address.to_owned(), oneshot::channel());
-    std::thread::Builder::new()
-        .name("resolve".into())
-        .spawn(move || found.send(name.to_socket_addrs().map(Vec::from_iter)))?;
-    result.await.map_err(io::Error::other)?
 }
 
 #[cfg(test)]

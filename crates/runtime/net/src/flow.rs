@@ -43,6 +43,11 @@ const HOST_LOOK_GAP: Duration = Duration::from_millis(75);
 const SILENCE_ROUND_TRIPS: u32 = 4;
 /// How often a slow peer's silence is looked at again.
 const BEARING_STEP: Duration = Duration::from_millis(500);
+/// A line is *jammed* while TCP expects an answer to take this long, beyond two round trips. Silence then ends its link only
+/// after so many times that, within this bound. A new link would queue behind the same bytes, and add its own.
+const JAMMED_AFTER: Duration = Duration::from_secs(1);
+const JAMMED_SILENCE_TIMES: u32 = 4;
+const JAMMED_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// How long a link that neither side wants may carry nothing.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
 
@@ -220,6 +225,17 @@ impl Flow {
         is_borne
     }
 
+    /// Puts off the verdict on a field cell's link while its line is jammed. Returns whether it has.
+    pub(crate) fn bear_with_line(&mut self, now: Instant, info: &TcpInfo) -> bool {
+        let expected = info.smoothed_round_trip + 4 * info.round_trip_variation;
+        let is_jammed = self.lull.is_none() && expected > JAMMED_AFTER + 2 * self.pacer.round_trip;
+        let is_borne = is_jammed
+            && info.since_last_packet < SILENCE_MAX + expected * JAMMED_SILENCE_TIMES
+            && now < self.heard_at + (SILENCE_MAX + expected * 2 * JAMMED_SILENCE_TIMES).min(JAMMED_SILENCE_MAX);
+        self.borne_until = if is_borne { now + BEARING_STEP } else { self.borne_until };
+        is_borne
+    }
+
     /// If the link's other connection has heard the peer since, the wait starts again from then.
     pub(crate) fn handle_stall(&mut self, link_heard_at: Instant) {
         if link_heard_at > self.heard_at.max(self.urgent_since) {
@@ -370,6 +386,27 @@ mod tests {
             }
         };
         assert_eq!([seconds_to_end(0, false), seconds_to_end(9, false), seconds_to_end(9, true)], [4, 13, 4]);
+    }
+
+    #[test]
+    fn only_a_jammed_line_is_borne_with_and_not_for_ever() {
+        let start = Instant::now();
+        let seconds_to_end = |round_trip, smoothed_ms| {
+            let mut flow = Flow::new(start, true, round_trip);
+            flow.handle_sent(start, 100, false);
+            loop {
+                let (at, due) = flow.next_due(true, true);
+                let smoothed_round_trip = Duration::from_millis(smoothed_ms);
+                let info = TcpInfo { smoothed_round_trip, since_last_packet: at - start, ..TcpInfo::default() };
+                match due {
+                    _ if flow.bear_with_line(at, &info) => (),
+                    Due::Doubtful => flow.handle_doubt(),
+                    _ => return (at - start).as_secs(),
+                }
+            }
+        };
+        let lines = [(Duration::ZERO, 100), (ROUND_TRIP, 2000), (Duration::ZERO, 3000), (Duration::ZERO, 30_000)];
+        assert_eq!(lines.map(|(round_trip, smoothed_ms)| seconds_to_end(round_trip, smoothed_ms)), [4, 7, 16, 60]);
     }
 
     #[test]

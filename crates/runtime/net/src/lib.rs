@@ -4,11 +4,12 @@
 //! [`Handler`] about the links and the messages on its lanes. Lanes carry opaque bytes, in order and reliably, until
 //! the link ends. The crate also finds dead links and paces bulk data, so its users need no heartbeats of their own.
 //!
-//! Each peer has one task (`peer`), which owns the dialing (`dial`, `detour`, `handshake`) and the current connection
+//! Each peer has one task (`peer`), which owns the dialing (`dial`, `budget`, `names`, `detour`, `handshake`) and the current connection
 //! (`connection`), and on a lossy link another (`second`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
 //! do no IO. A connection that is busy with requests is lent to the thread that runs them (`loan`).
 
 mod beat;
+mod budget;
 mod buffers;
 mod congestion;
 mod connection;
@@ -26,6 +27,7 @@ mod loan;
 mod lobby;
 mod lull;
 mod meter;
+mod names;
 mod narrow;
 mod network;
 mod order;
@@ -49,6 +51,7 @@ pub use lane::Lane;
 pub use link::{Contact, Handler, Hearing, Link, LinkId};
 pub use loan::Loan;
 pub use lobby::Lobby;
+pub use names::{Names, Working};
 pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
 pub use tcp_info::{quiet_time_before_close, time_since_last_data};
 pub use tls::crypto_provider;

@@ -15,10 +15,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use crate::beat::Beat;
+use crate::budget::{Budget, SLOW_HANDSHAKE_TIME_MAX};
 use crate::buffers::Buffers;
 use crate::connector::{Connector, Incoming};
 use crate::detour::{CARRIED_PER_PEER_MAX, Route, carry};
-use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::finish::Finish;
 use crate::handshake::{Hello, Secured, Stamp};
 use crate::lane::Carrier;
@@ -26,7 +26,7 @@ use crate::meter::Meter;
 use crate::pulse::Pulse;
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
-use crate::{Handler, Lane, Link, LinkId, Lobby, NetError};
+use crate::{Handler, Lane, Link, LinkId, Lobby, Names, NetError};
 
 const HANDSHAKES_MAX: usize = 1024;
 const INCOMING_PER_PEER_MAX: usize = 4;
@@ -106,6 +106,8 @@ pub(crate) struct Shared {
     pub(crate) beat: Arc<Beat>,
     pub(crate) pulse: Arc<Pulse>,
     pub(crate) buffers: Arc<Buffers>,
+    pub(crate) budget: Arc<Budget>,
+    pub(crate) names: Arc<Names>,
     runtime: Handle,
     process: u64,
     sequence: AtomicU64,
@@ -142,6 +144,8 @@ impl Network {
             beat: Beat::new(Instant::now()),
             pulse: Pulse::new(Instant::now()),
             buffers: Arc::default(),
+            budget: Budget::new(tls.identity.tier),
+            names: Arc::new(Names::of_system()),
             runtime: Handle::current(),
             process: rand::random(),
             sequence: AtomicU64::new(1),
@@ -223,6 +227,21 @@ impl Network {
         if carriers.keys().any(|cell| !earlier.contains_key(cell)) {
             self.redial();
         }
+    }
+
+    /// Says which cells a field cell dials first while its line has no room for all.
+    pub fn set_dial_order(&self, cells: Vec<CellId>) {
+        self.0.budget.set_order(cells);
+    }
+
+    /// What it knows of host names.
+    pub fn names(&self) -> &Arc<Names> {
+        &self.0.names
+    }
+
+    /// For how long the links have been kept from reading, as by a thread that is stuck.
+    pub fn unread_time(&self) -> Duration {
+        self.0.pulse.unread_time(Instant::now())
     }
 
     /// Has every dial that pauses after a failure try again at once.
@@ -348,6 +367,15 @@ impl Shared {
         self.peers.read().get(cell)?.link.borrow().clone()
     }
 
+    /// Whether nothing says that a dial to the cell will fail, or is only a spare.
+    pub(crate) fn is_newly_dialed(&self, cell: &CellId) -> bool {
+        self.peers.read().get(cell).is_none_or(|entry| entry.failure.is_none() && entry.link.borrow().is_none())
+    }
+
+    fn count_links(&self) {
+        self.budget.set_link_count(self.peers.read().values().filter(|entry| entry.link.borrow().is_some()).count());
+    }
+
     /// The next to try for a cell that has no link.
     pub(crate) fn take_route(&self, cell: &CellId) -> Route {
         let has_link = self.link(cell).is_some();
@@ -443,6 +471,7 @@ impl Shared {
             entry.link.send_replace(Some(link.clone()));
             (entry.since, entry.failure) = (Instant::now(), None);
         });
+        self.count_links();
         // The rule may have changed since the handshake, when this link was not yet there to be closed.
         self.enforce_admission(link);
         let mut handlers = self.handlers.read().clone();
@@ -464,6 +493,7 @@ impl Shared {
             (entry.since, entry.failure) =
                 (Instant::now(), (!matches!(cause, NetError::Unused)).then(|| cause.to_string()));
         });
+        self.count_links();
         handlers.all().for_each(|handler| handler.link_down(link));
     }
 
@@ -480,7 +510,13 @@ impl Shared {
         }
         let handlers = self.handlers.read().clone();
         handlers.all().for_each(|handler| handler.dial_failed(cell));
-        let failure = Some(error.to_string());
+        let mut error = error.to_string();
+        for trouble in self.addresses_of(cell).iter().filter_map(|address| self.names.trouble(address)) {
+            if !error.contains(&trouble) {
+                error = format!("{error}; {trouble}");
+            }
+        }
+        let failure = Some(error.clone());
         if self.with_peer(cell, |entry| std::mem::replace(&mut entry.failure, failure.clone())) != failure {
             tracing::info!(peer = %cell, %error, "cannot link yet, and will keep trying");
         }
@@ -506,7 +542,7 @@ impl Shared {
             let network = self.clone();
             handshakes.admit(from.ip(), async move {
                 if let Err(error) =
-                    timeout(HANDSHAKE_TIME_MAX, network.accept(stream)).await.unwrap_or(Err(NetError::Silent))
+                    timeout(SLOW_HANDSHAKE_TIME_MAX, network.accept(stream)).await.unwrap_or(Err(NetError::Silent))
                 {
                     // Dialers abandon spare attempts, so most of these are routine.
                     tracing::debug!(%from, %error, "a connection did not become a link");

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+use crate::budget::Purpose;
 use crate::connection::{Connection, Role};
 use crate::connector::Incoming;
 use crate::detour::Route;
@@ -38,10 +39,7 @@ impl Second<'_> {
             Role::Acceptor => (self.accept(joining).await, Role::Acceptor),
             Role::Dialer | Role::UnansweredDialer => {
                 self.link.second_is_wanted().await;
-                (
-                    timeout(HANDSHAKE_TIME_MAX, Box::pin(self.dial())).await.unwrap_or(Err(NetError::Silent)),
-                    Role::Dialer,
-                )
+                (Box::pin(self.dial()).await, Role::Dialer)
             }
         };
         let secured = match opened {
@@ -61,9 +59,11 @@ impl Second<'_> {
     }
 
     async fn dial(&self) -> Result<Secured, NetError> {
-        let mut secured = attempt(self.network.clone(), self.link.peer().clone(), self.route.clone()).await?;
+        let (peer, pass) = (self.link.peer().clone(), self.network.budget.pass(self.link.peer(), Purpose::Retry));
+        let mut secured =
+            attempt(self.network.clone(), peer, self.route.clone(), pass).await.ok_or(NetError::Silent)??;
         secured.write(&Hello { stamp: self.network.next_stamp(), joins: Some(self.first.0), onward: None }).await?;
-        secured.read::<Answer>().await?.welcome()?;
+        timeout(HANDSHAKE_TIME_MAX, secured.read::<Answer>()).await.or(Err(NetError::Silent))??.welcome()?;
         Ok(secured)
     }
 

@@ -86,6 +86,11 @@ impl Socket {
         self.bbr.iter_mut().for_each(|bbr| bbr.make_room(other_bytes));
     }
 
+    /// Whether the kernel forgets its unsent bytes when it is closed. It would otherwise go on sending them, for minutes.
+    pub(crate) fn discard_on_close(&self, discards: bool) -> io::Result<()> {
+        SockRef::from(&self.stream).set_linger(discards.then_some(Duration::ZERO))
+    }
+
     pub(crate) fn info(&self) -> io::Result<TcpInfo> {
         TcpInfo::of(&self.stream)
     }

@@ -17,6 +17,7 @@ mod option {
 pub(crate) struct TcpInfo {
     pub(crate) least_round_trip: Duration,
     pub(crate) smoothed_round_trip: Duration,
+    pub(crate) round_trip_variation: Duration,
     /// It wraps around.
     pub(crate) resent_bytes: u32,
     /// The bytes that have reached the peer, in order or not.
@@ -38,6 +39,7 @@ impl TcpInfo {
         Ok(Self {
             least_round_trip: Duration::from_micros(words[37].into()),
             smoothed_round_trip: Duration::from_micros(words[17].into()),
+            round_trip_variation: Duration::from_micros(words[18].into()),
             resent_bytes: words[25].wrapping_mul(words[4]),
             delivered_bytes: acknowledged_bytes + u64::from(words[7]) * u64::from(words[4]),
             received_segments: words[38],

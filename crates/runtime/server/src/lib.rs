@@ -1,6 +1,7 @@
 //! Assembles one cell. The decisions are made in crates that do no IO; each module here drives one of them with
 //! threads, sockets and clocks, and [`Cell::start`] connects the drivers.
 
+mod addresses;
 mod archive;
 mod archives;
 mod background;

@@ -2,12 +2,13 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use cellmesh_net::PendingListener;
+use cellmesh_net::{Names, PendingListener};
 use cellmesh_settings::Address;
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
 
 /// Sixty cells return at once, and a client pool opens all its connections at once.
@@ -17,30 +18,34 @@ const BACKLOG: u32 = 4096;
 const BIND_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Listens on `address`. `purpose` says for whom, in the error.
-pub(crate) async fn listen(address: &Address, purpose: &str) -> Result<TcpListener> {
-    bind(address).await.map_err(|error| explain(&error, address, purpose))
+pub(crate) async fn listen(names: &Names, address: &Address, purpose: &str) -> Result<TcpListener> {
+    bind(names, address).await.map_err(|error| explain(&error, address, purpose))
 }
 
 /// The same for a port that a cell can serve its clients without. Its address may come and go with a link, so this
 /// fails only for what will not pass by itself.
-pub(crate) async fn listen_if_set(address: Option<&Address>, purpose: &'static str) -> Result<Option<PendingListener>> {
+pub(crate) async fn listen_if_set(
+    names: &Arc<Names>,
+    address: Option<&Address>,
+    purpose: &'static str,
+) -> Result<Option<PendingListener>> {
     let Some(address) = address else { return Ok(None) };
-    match timeout(BIND_AGAIN_EVERY, bind(address)).await.unwrap_or_else(|late| Err(late.into())) {
+    match timeout(BIND_AGAIN_EVERY, bind(names, address)).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(listener) => Ok(Some(Box::pin(async { listener }))),
         Err(error) if matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::PermissionDenied) => {
             Err(explain(&error, address, purpose))
         }
         Err(error) => {
             tracing::warn!("{}; the cell starts without, and will keep trying", explain(&error, address, purpose));
-            Ok(Some(Box::pin(bind_when_possible(address.clone(), purpose))))
+            Ok(Some(Box::pin(bind_when_possible(names.clone(), address.clone(), purpose))))
         }
     }
 }
 
-async fn bind_when_possible(address: Address, purpose: &str) -> TcpListener {
+async fn bind_when_possible(names: Arc<Names>, address: Address, purpose: &str) -> TcpListener {
     loop {
         sleep(BIND_AGAIN_EVERY).await;
-        if let Ok(listener) = bind(&address).await {
+        if let Ok(listener) = bind(&names, &address).await {
             tracing::info!("listening for {purpose} on {address}");
             return listener;
         }
@@ -56,12 +61,14 @@ fn explain(error: &io::Error, address: &Address, purpose: &str) -> anyhow::Error
     anyhow!("cannot listen for {purpose} on {address}: {cause}")
 }
 
-async fn bind(address: &Address) -> io::Result<TcpListener> {
-    let resolved = lookup_host((address.host(), address.port())).await?.min_by_key(SocketAddr::is_ipv6);
+async fn bind(names: &Names, address: &Address) -> io::Result<TcpListener> {
+    let name = address.to_string();
+    let resolved = names.resolve(&name).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
     let resolved = resolved.ok_or(ErrorKind::AddrNotAvailable)?;
     let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // A restarted cell must not wait for its old connections to time out.
     socket.set_reuseaddr(true)?;
     socket.bind(resolved)?;
+    names.note_working(&name, resolved);
     socket.listen(BACKLOG)
 }

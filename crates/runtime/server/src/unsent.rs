@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::{Knowledge, Packed, Span, Spans, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Packed, Span, Spans, Tier, Vector};
 use cellmesh_map::{Member, Range, Status};
 use cellmesh_mesh::View;
-use cellmesh_replica::{Note, Refusal, Replica};
+use cellmesh_net::Network;
+use cellmesh_replica::{Note, Refusal, Replica, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -27,6 +28,9 @@ const REST_PER_LOOK: u32 = 10;
 /// Up to this long it rests far more. A look in the dark packs samples, and only a gauge depends on it.
 const CHEAP_REST_MAX: Duration = Duration::from_secs(4);
 const CHEAP_REST_PER_LOOK: u32 = 300;
+/// The homes of a backlog up to this size are dialed first, as far as this many. Beside a larger one, handshakes cost little.
+const SMALL_BACKLOG_BYTES: u64 = 256 << 10;
+const FIRST_HOMES_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Copied(#[serde(with = "Packed")] Knowledge);
@@ -45,6 +49,7 @@ pub(crate) struct Unsent {
 }
 
 struct Counter {
+    network: Network,
     storage: Storage,
     syncer: Syncer,
     /// What any core cell has confirmed.
@@ -60,9 +65,10 @@ struct Counter {
 }
 
 impl Unsent {
-    pub fn start(storage: &Storage, syncer: &Syncer, mesh: &MeshHandle) -> Self {
+    pub fn start(network: &Network, storage: &Storage, syncer: &Syncer, mesh: &MeshHandle) -> Self {
         let unsent = Self { counts: Arc::default(), view: mesh.view() };
         let counter = Counter {
+            network: network.clone(),
             storage: storage.clone(),
             syncer: syncer.clone(),
             copied: None,
@@ -124,18 +130,52 @@ fn dark_spans(view: &View) -> Spans {
     map.ranges_of(&view.cell).filter(is_dark).map(|(range, _)| range.span()).collect()
 }
 
+/// Finds out which homes a small backlog is for.
+struct Search<'a> {
+    view: &'a View,
+    replica: &'a Replica,
+    snapshot: &'a Snapshot,
+    copied: &'a Knowledge,
+}
+
+impl Search<'_> {
+    /// Adds the preferred home of each range that has some of this span's backlog.
+    fn add_homes(&self, span: &Span, homes: &mut Vec<CellId>) -> Result<(), Refusal> {
+        let Some(map) = &self.view.map else { return Ok(()) };
+        let ranges = Vec::from_iter(map.ranges_over(&Spans::from([span.clone()])).map(Range::span).skip(1));
+        let Some(middle) = ranges.get(ranges.len() / 2).map(|range| range.start.clone()) else {
+            let home = span.start.position().and_then(|start| self.view.homes(start).into_iter().next());
+            homes.extend(home.filter(|home| !homes.contains(home)));
+            return Ok(());
+        };
+        for half in [span.start.clone()..middle.clone(), middle..span.end.clone()] {
+            if homes.len() < FIRST_HOMES_MAX
+                && cellmesh_sync::backlog_bytes(self.replica, self.snapshot, &half, self.copied)? > 0
+            {
+                self.add_homes(&half, homes)?;
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Counter {
     fn look(&mut self, view: &Arc<View>) -> Result<Vec<(Span, u64)>, Refusal> {
         let dark = self.update_dark(view);
         let (copied, replica) = (self.update_copied(view)?, self.storage.replica());
         let (known, mut counts) = (replica.published().knowledge, Vec::new());
         self.is_store_behind = false;
+        let (mut first_homes, is_field) = (Vec::new(), self.network.identity().tier == Tier::Field);
         for span in dark {
             let snapshot = replica.stored_snapshot(&span)?;
             self.is_store_behind |= !snapshot.knowledge().covers_all(&known.within(&span));
             let bytes = cellmesh_sync::backlog_bytes(replica, &snapshot, &span, &copied)?;
+            if is_field && (1..=SMALL_BACKLOG_BYTES).contains(&bytes) {
+                Search { view, replica, snapshot: &snapshot, copied: &copied }.add_homes(&span, &mut first_homes)?;
+            }
             counts.push((span, bytes));
         }
+        self.network.set_dial_order(first_homes);
         Ok(counts)
     }
 

@@ -1,6 +1,7 @@
 //! The port for clients in cluster mode.
 
 use anyhow::Result;
+use cellmesh_net::Names;
 use cellmesh_settings::CellSettings;
 use tokio::net::TcpListener;
 
@@ -14,10 +15,10 @@ pub(super) struct ClusterPort {
 
 impl ClusterPort {
     /// A port that nobody asked for must not keep the cell from starting. Other cells then lead in its place.
-    pub async fn bind(settings: &CellSettings) -> Result<Option<Self>> {
+    pub async fn bind(names: &Names, settings: &CellSettings) -> Result<Option<Self>> {
         let cell = settings.cell();
         let Some((bound, told)) = settings.cluster.cluster_port_of(cell) else { return Ok(None) };
-        match listen(&bound, "cluster clients").await {
+        match listen(names, &bound, "cluster clients").await {
             Ok(listener) => Ok(Some(Self { listener, address: (told.host().into(), told.port()) })),
             Err(error) if cell.cluster_client.is_some() => Err(error),
             Err(error) => {

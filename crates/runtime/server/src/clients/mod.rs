@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
+use cellmesh_net::Names;
 use cellmesh_session::{Connection, Entrance, Service};
 use cellmesh_settings::{CellFolder, CellSettings};
 use client::Client;
@@ -63,19 +64,19 @@ pub(crate) struct ClientPorts {
 }
 
 impl ClientPorts {
-    pub async fn bind(settings: &CellSettings, folder: &CellFolder) -> Result<Self> {
+    pub async fn bind(names: &Names, settings: &CellSettings, folder: &CellFolder) -> Result<Self> {
         let secure = match &settings.cell().client_tls {
             Some(address) => {
                 let tls = ClientTls::open(folder.path().join(CERTIFICATE_FILE))?;
-                Some((listen(address, "TLS clients").await?, Arc::new(tls)))
+                Some((listen(names, address, "TLS clients").await?, Arc::new(tls)))
             }
             None => None,
         };
-        let plain = listen(&settings.cell().client, "clients").await?;
+        let plain = listen(names, &settings.cell().client, "clients").await?;
         Ok(Self {
             plain,
             secure,
-            cluster: ClusterPort::bind(settings).await?,
+            cluster: ClusterPort::bind(names, settings).await?,
             has_cluster_tls: settings.cluster.cluster_tls,
         })
     }

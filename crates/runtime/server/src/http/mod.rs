@@ -6,12 +6,13 @@
 mod conflicts;
 mod merge;
 mod metrics;
+mod probes;
 mod visitor;
 
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{HeaderName, StatusCode, header};
+use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
@@ -55,6 +56,7 @@ const SCRIPTS: [(&str, &str); 7] = [
 pub(crate) struct Site {
     pub service: Arc<Service>,
     pub storage: Storage,
+    pub network: cellmesh_net::Network,
     pub view: watch::Receiver<Arc<View>>,
     pub fleet: watch::Receiver<Arc<Fleet>>,
     pub clock: Clock,
@@ -75,7 +77,8 @@ impl Site {
             .route("/status.json", get(status).layer(Extension(merge)))
             .route("/conflicts.json", get(conflicts::search))
             .route("/metrics", get(metrics::scrape))
-            .route("/health", get(health))
+            .route("/health", get(probes::health))
+            .route("/ready", get(probes::ready))
             .layer(axum::middleware::map_response(async |response: Response| (SAFETY_HEADERS, response)));
         let routes = routes.with_state(Arc::new(self));
         let mut lobby = Lobby::new(CONNECTIONS_MAX);
@@ -91,21 +94,6 @@ impl Site {
             lobby.admit(address.ip(), async move { drop(connection.await) });
         }
     }
-}
-
-/// Needs no password. A dark cell is healthy: it is doing its job, and restarting it would not bring its link back.
-async fn health(State(site): State<Arc<Site>>) -> (StatusCode, String) {
-    let (view, replica) = (site.view.borrow().clone(), site.storage.replica());
-    let problem = match replica.health() {
-        Err(refusal) => refusal.to_string(),
-        Ok(()) if !replica.damaged().is_empty() => "damaged data is being refilled from other cells".into(),
-        Ok(()) if view.map.is_none() => "this cell has not heard the map yet".into(),
-        Ok(()) if !view.loading.is_empty() => "this cell is checking its data against other cells".into(),
-        Ok(()) if site.service.is_stopping() => "this cell is stopping".into(),
-        Ok(()) if site.service.is_slow() => "this cell is slow: its disk or processor keeps holding up requests".into(),
-        Ok(()) => return (StatusCode::OK, "ok\n".into()),
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")
 }
 
 async fn page(mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
