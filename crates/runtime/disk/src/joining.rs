@@ -3,6 +3,7 @@
 //! RocksDB moves payloads only out of its oldest files, and the small ones are the youngest. So their payloads are written again
 //! as they are, and one flush puts them all in one file. The small files are then garbage, which the next sweep frees.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use cellmesh_replica::{StorageError, Store, Table};
@@ -24,7 +25,7 @@ const PAYLOADS_PER_BATCH: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Joiner {
-    /// The files that are to be joined, the smallest last.
+    /// The files that are to be joined, the oldest last.
     due: Vec<BlobFile>,
     /// Those whose payloads have been written again.
     emptied: BTreeSet<BlobFile>,
@@ -33,6 +34,11 @@ pub(crate) struct Joiner {
 }
 
 impl Joiner {
+    /// Whether it has chosen files that are not joined yet.
+    pub fn is_under_way(&self) -> bool {
+        !self.due.is_empty()
+    }
+
     /// Makes at most about one full file, and returns how many it has emptied.
     pub fn step(&mut self, store: &RocksStore) -> Result<u64, StorageError> {
         let (full_bytes, count) = (store.flushed_blob_file_bytes(), store.blob_file_count());
@@ -44,6 +50,7 @@ impl Joiner {
             (self.due, self.fewest_files) = (choose(files), count);
         }
         if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes) {
+            self.due.clear();
             return Ok(0);
         }
         let (mut files, mut cost_bytes, mut records) = (Vec::new(), 0, BTreeSet::new());
@@ -69,7 +76,7 @@ fn cost(file: &BlobFile) -> u64 {
     file.bytes + FILE_COST_BYTES
 }
 
-/// Of these small files, those that are worth joining now, the smallest last.
+/// Of these small files, those that are worth joining now. They lie on the disk by age, so the oldest comes last.
 fn choose(mut files: Vec<BlobFile>) -> Vec<BlobFile> {
     files.sort_unstable_by_key(|file| (file.bytes, file.number));
     let (mut count, mut smaller_bytes) = (0, 0);
@@ -80,7 +87,7 @@ fn choose(mut files: Vec<BlobFile>) -> Vec<BlobFile> {
         smaller_bytes += cost(file);
     }
     files.truncate(count);
-    files.reverse();
+    files.sort_unstable_by_key(|file| Reverse(file.number));
     files
 }
 

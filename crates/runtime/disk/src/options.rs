@@ -115,7 +115,7 @@ impl StoreConfig {
 
 /// A full disk must have room to copy one. The store's own folder may not be there yet.
 fn blob_file_bytes(folder: &Path) -> u64 {
-    (reserve_bytes(folder.parent().unwrap_or(folder)) / 8).max(256 * KIB as u64)
+    (reserve_bytes(folder.parent().filter(|_| !folder.exists()).unwrap_or(folder)) / 8).max(256 * KIB as u64)
 }
 
 pub(crate) fn table_name(table: Table) -> &'static str {

@@ -134,7 +134,8 @@ impl Reclaimer {
         let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };
         let frees_joined = self.joined.0 > (table_bytes / TABLE_BYTES_PER_JOINED_FILE).min(store.blob_file_count() / 2)
             && store.property(Table::Payloads, "rocksdb.oldest-snapshot-sequence") >= self.joined.1
-            && !is_ingesting(store);
+            && !is_ingesting(store)
+            && !self.joiner.is_under_way();
         if frees_joined {
             self.joined.0 = 0;
         }
