@@ -302,6 +302,15 @@ impl<'a> Entry<'a> {
         (self.expiry, self.is_writing, self.has_added) = (None, false, false);
     }
 
+    /// Makes writes that end with older ones which outlast the key's deadline, if that time is given. They then take a dot of their own.
+    pub(crate) fn write_outlasting(&mut self, end_ms: Option<u64>, write: impl FnOnce(&mut Self)) {
+        let Some(end_ms) = end_ms else { return write(self) };
+        self.end_write();
+        (self.is_writing, self.expiry) = (true, Some(Rc::new(Expiry::read_until(&mut self.key.under, end_ms))));
+        write(self);
+        self.end_write();
+    }
+
     /// What is known of the rest of a key that is on its way back from a backup.
     pub(crate) fn unfinished(&mut self) -> Option<Unfinished> {
         self.tags.has_expiry().then(|| Unfinished::read(&mut self.key.under))?
@@ -378,6 +387,12 @@ impl<'a> Entry<'a> {
             expiry::expire_place(&mut self.key.under, unit, place, &expiry, clock_ms);
             survivors.note_change(unit);
         }
+    }
+
+    /// The same at a place of a document that is being removed. An ended edit there may lie under one that goes now.
+    pub(crate) fn remove_ended(&mut self, unit: &[u8], place: &[u8], marker: &[u8]) {
+        self.overwrite(unit, place);
+        self.hide_ended_texts(unit, marker);
     }
 
     /// Keeps a longer life from bringing back what a document's ended texts have where this part was changed.

@@ -5,6 +5,7 @@
 use std::cell::LazyCell;
 use std::ops::ControlFlow;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Closing, Key, Part, Unit};
 
 use super::stretches::Stretches;
@@ -43,16 +44,17 @@ struct Losers {
 
 impl Searches {
     pub(crate) fn after_change(&mut self, unit: &Unit, closings: &[Closing]) {
-        self.losers
-            .take_if(|losers| is_of(unit, losers.kind) && loses_to(unit, closings, Values::Winning, &losers.writes));
+        self.losers.take_if(|losers| {
+            is_of(unit, losers.kind) && loses_to(unit, closings, true, Values::Winning, &losers.writes)
+        });
     }
 }
 
 /// Whether the key would lose a value with these writes.
 pub(super) fn holds_any(key: &mut dyn Key, values: Values, writes: &Stretches) -> bool {
-    let closings = key.closings();
+    let (closings, do_edits_end) = (key.closings(), key.allows(V8));
     let kind = (values == Values::Winning).then(|| kind_that_hides_others(key)).flatten();
-    let loses = |unit: &Unit| is_of(unit, kind) && loses_to(unit, &closings, values, writes);
+    let loses = |unit: &Unit| is_of(unit, kind) && loses_to(unit, &closings, do_edits_end, values, writes);
     if let Some(Searches { found, losers, .. }) = index::existing(key).map(|indexes| &indexes.searches) {
         if values == Values::Winning && losers.as_ref().is_some_and(|it| it.kind == kind && it.writes.covers(writes)) {
             return false;
@@ -92,9 +94,9 @@ fn is_of(unit: &Unit, kind: Option<Kind>) -> bool {
     kind.is_none() || Kind::of(unit) == kind
 }
 
-fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretches) -> bool {
+fn loses_to(unit: &Unit, closings: &[Closing], do_edits_end: bool, values: Values, writes: &Stretches) -> bool {
     let is_replacement = |part: &Part| Kind::of(unit) == Some(Kind::List) && *part.name == *list::REPLACEMENT;
-    let plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part) && !is_replacement(part));
+    let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part) && !is_replacement(part));
     let ties = Ties::read(unit);
     let is_chosen = |dot| writes.has(ties.fate(dot));
     // A plain counter is by far the commonest number, and one reading of it mostly tells.
@@ -104,18 +106,22 @@ fn loses_to(unit: &Unit, closings: &[Closing], values: Values, writes: &Stretche
     {
         return true;
     }
-    // A document's edits end only with the texts under them.
+    // A document's edits end only with the texts that they were made on.
     let is_shown_document = values == Values::Winning && Kind::of(unit) == Some(Kind::Document);
-    let lasting =
-        LazyCell::new(|| if is_shown_document { LiveTexts::read(unit, is_chosen) } else { LiveTexts::default() });
-    let mut plain_parts =
-        plain_parts.filter(|part| json::assigned_place(&part.name) == Some(b"") || !lasting.is_edited_by(&part.name));
+    let read = || if is_shown_document { LiveTexts::read(unit, do_edits_end, is_chosen) } else { LiveTexts::default() };
+    let lasting = LazyCell::new(read);
+    let shown_places = LazyCell::new(|| json::shown_edits(unit, closings));
+    let is_hidden = |place: &[u8]| lasting.has(place) && !shown_places.contains(place);
+    let stays = |part: &Part, dot| lasting.keeps(&part.name, dot) || is_hidden(json::place::place_of(part));
+    let ends =
+        |part: &Part, dot| is_chosen(dot) && (json::assigned_place(&part.name) == Some(b"") || !stays(part, dot));
+    let loses_increments = |place| Number::read(unit, place, closings).loses_to(is_chosen) && !is_hidden(place);
     value::is_visible(unit, closings)
         && Kind::of(unit) != Some(Kind::Stock)
         && (plain_parts.any(|part| match values {
-            Values::Winning => value::winner(&part.versions).is_some_and(|winner| is_chosen(winner.dot)),
-            Values::All => part.versions.iter().any(|version| is_chosen(version.dot)),
+            Values::Winning => value::winner(&part.versions).is_some_and(|winner| ends(part, winner.dot)),
+            Values::All => part.versions.iter().any(|version| ends(part, version.dot)),
         }) || number::places(unit)
             .into_iter()
-            .any(|place| !lasting.has(place) && Number::read(unit, place, closings).loses_to(is_chosen)))
+            .any(|place| !lasting.keeps_increments(place) && loses_increments(place)))
 }

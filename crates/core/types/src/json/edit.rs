@@ -2,15 +2,17 @@
 
 use std::rc::Rc;
 
-use cellmesh_crdt::{Blob, Key};
+use cellmesh_crdt::{Blob, Key, NAME_BYTES};
+use itertools::Itertools;
 
 use super::canonical::{Canonical, DEPTH_MAX};
 use super::counts::Counts;
+use super::live_texts::{edited_under, texts_under};
 use super::meter::Meter;
 use super::node::Node;
 use super::place::rank::Opening;
-use super::place::{END, Place, Step};
-use super::stored::{Names, Role, Value, name_from, names_of};
+use super::place::{END, Name, Place, Step};
+use super::stored::{Names, Role, Value, halves_of, name_from, names_of};
 use super::text::{self, Shape};
 use super::{BYTES_MAX, UNIT};
 use crate::entry::Entry;
@@ -218,17 +220,36 @@ impl Edits {
         self.planned.reverse();
         self.planned.sort_by(|(left, one), (right, other)| (left, !one.replaces()).cmp(&(right, !other.replaces())));
         self.planned.dedup_by(|(inner, _), (outer, edit)| edit.replaces() && inner.starts_with(outer));
+        if self.planned.is_empty() {
+            return;
+        }
+        let mut later = self.planned.iter().map(|(place, edit)| later_end_ms(entry, place, edit.replaces()));
+        if later.all(|end_ms| end_ms.is_none()) {
+            return Self::make(self.planned, entry, counts);
+        }
+        let timed = self.planned.into_iter().map(|it| (later_end_ms(entry, &it.0, it.1.replaces()), it));
+        for (end_ms, planned) in timed.into_group_map().into_iter().sorted_by_key(|(end_ms, _)| *end_ms) {
+            entry.write_outlasting(end_ms, |entry| Self::make(planned, entry, counts));
+        }
+    }
 
+    fn make(mut planned: Vec<(Place, Edit)>, entry: &mut Entry, counts: &mut Counts) {
+        if let Some(unit) = entry.unit(UNIT) {
+            for (place, edit) in planned.iter_mut().filter(|(_, edit)| edit.replaces()) {
+                edited_under(unit, place).into_iter().for_each(|name| edit.cover(name));
+            }
+        }
         // All is read before the first write, so that the key can make its changes in one pass.
         // What only adds hides no expired text. It leaves the edits of that text's arrays, or they would return unedited.
         let has_expired = entry.has_expired_data();
-        let replacing = self.planned.iter().filter(|(_, edit)| edit.replaces() && !(has_expired && edit.only_adds()));
+        let had_text = has_expired && entry.unit(UNIT).is_some_and(|unit| unit.find(&Role::Assigned.at(&[])).is_ok());
+        let replacing = planned.iter().filter(|(_, edit)| edit.replaces() && !(has_expired && edit.only_adds()));
         clear(entry, replacing.map(|(place, edit)| (&place[..], edit.spared())));
-        let increments = self.planned.iter().filter_map(|(place, edit)| Some((&place[..], edit.amount()?)));
+        let increments = planned.iter().filter_map(|(place, edit)| Some((&place[..], edit.amount()?)));
         if increments.clone().next().is_some() {
             number::increment_all(entry, UNIT, increments);
         }
-        for (place, edit) in self.planned {
+        for (place, edit) in planned {
             if edit.replaces() {
                 counts.forget(&place);
             }
@@ -237,8 +258,15 @@ impl Edits {
                     put_value(entry, &Role::Assigned.at(&place), order, over.as_ref(), &text)
                 }
                 Edit::Build(pieces) => pieces.iter().for_each(|piece| piece.put(entry)),
-                Edit::Remove { hidden_names } if hidden_names.is_empty() => {}
-                Edit::Remove { hidden_names } => entry.put(UNIT, &Role::Absent.at(&place), 0, hidden_names.into()),
+                Edit::Remove { hidden_names } => {
+                    let marker = Role::Absent.at(&place);
+                    if had_text || (has_expired && !place.is_empty()) {
+                        entry.remove_ended(UNIT, &place, &marker);
+                    }
+                    if !hidden_names.is_empty() {
+                        entry.put(UNIT, &marker, 0, hidden_names.into());
+                    }
+                }
                 Edit::Insert { opening, texts } => {
                     counts.change(&place, |length| length + texts.len() as u64);
                     let names: Vec<_> = texts.iter().map(|_| entry.fresh_name()).collect();
@@ -257,6 +285,19 @@ impl Edit {
     /// Whether it takes away what was at and under its place.
     fn replaces(&self) -> bool {
         matches!(self, Self::Assign { .. } | Self::Build(_) | Self::Remove { .. })
+    }
+
+    /// Has it replace a member in one more text.
+    fn cover(&mut self, text: Name) {
+        let over = match self {
+            Self::Assign { over, .. } => over.as_mut(),
+            Self::Build(pieces) => pieces[0].over.as_mut(),
+            Self::Remove { hidden_names } if !hidden_names.as_chunks::<NAME_BYTES>().0.contains(&text) => {
+                return hidden_names.extend(text);
+            }
+            _ => None,
+        };
+        over.into_iter().filter(|over| !over.contains(&halves_of(text))).for_each(|over| over.push(halves_of(text)));
     }
 
     /// Whether it builds an object where nothing shows.
@@ -299,8 +340,18 @@ const SPARED_BY_ASSIGNMENT: &[Role] = &[Role::Assigned, Role::Added, Role::Absen
 
 /// Replaces all that this cell has seen at and under a place.
 pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
-    clear(entry, [(place, SPARED_BY_ASSIGNMENT)]);
-    put_value(entry, &Role::Assigned.at(place), order, None, text);
+    let end_ms = later_end_ms(entry, place, true);
+    entry.write_outlasting(end_ms, |entry| {
+        clear(entry, [(place, SPARED_BY_ASSIGNMENT)]);
+        put_value(entry, &Role::Assigned.at(place), order, None, text);
+    });
+}
+
+/// When the last of the texts under an edit ends, if that is after the key's deadline.
+fn later_end_ms(entry: &mut Entry, place: &[u8], replaces: bool) -> Option<u64> {
+    entry.begin_write();
+    let expiry = entry.expiry()?;
+    expiry.later_end_ms(texts_under(entry.unit(UNIT)?, place, replaces))
 }
 
 fn put_value(entry: &mut Entry, part: &[u8], order: u64, over: Option<&Names>, text: &[u8]) {

@@ -31,7 +31,7 @@ mod write;
 use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::chosen::DocumentPaths;
-pub(crate) use self::conflicts::conflicts;
+pub(crate) use self::conflicts::{conflicts, shown_edits};
 pub(crate) use self::counts::Counts;
 pub(crate) use self::finished::Finished;
 pub(crate) use self::live_texts::{LiveTexts, hiding, replacers};

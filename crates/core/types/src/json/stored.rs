@@ -38,6 +38,11 @@ impl Role {
     pub fn at(self, place: &[u8]) -> Place {
         extended(place, &[END, self as u8])
     }
+
+    /// Whether a plain part has this role.
+    pub fn is_of(self, part: &Part) -> bool {
+        (*part.name).ends_with(&[END, self as u8])
+    }
 }
 
 /// Comes before the count of a text's name. No JSON starts with it.
@@ -52,13 +57,12 @@ pub type Names = SmallVec<[(Actor, u64); 1]>;
 
 /// The names of these texts.
 pub fn names_of(texts: &[Version]) -> Names {
-    let halves = |value: Value| u128::from_be_bytes(value.name);
-    texts
-        .iter()
-        .filter_map(Value::decode)
-        .map(halves)
-        .map(|name| (Actor((name >> u64::BITS) as u64), name as u64))
-        .collect()
+    texts.iter().filter_map(Value::decode).map(|value| halves_of(value.name)).collect()
+}
+
+pub fn halves_of(name: Name) -> (Actor, u64) {
+    let name = u128::from_be_bytes(name);
+    (Actor((name >> u64::BITS) as u64), name as u64)
 }
 
 pub fn name_from(actor: Actor, count: u64) -> Name {

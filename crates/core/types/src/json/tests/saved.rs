@@ -109,8 +109,8 @@ impl Writer {
     }
 }
 
-fn check_histories(has_deadlines: bool) {
-    for seed in 0..2_000 {
+fn check_histories(seeds: impl Iterator<Item = u64>, has_deadlines: bool) {
+    for seed in seeds {
         let mut writer = Writer { random: StdRng::seed_from_u64(seed), count: 0 };
         let (mut cells, mut heard, mut log) = (cells::<3>(), <[Heard; 3]>::default(), String::new());
         for _ in 0..30 {
@@ -146,10 +146,10 @@ fn check_histories(has_deadlines: bool) {
 
 #[test]
 fn each_value_shows_or_is_listed_until_a_write_that_saw_it_takes_its_place() {
-    check_histories(false);
+    check_histories(0..2_000, false);
 }
 
 #[test]
 fn a_deadline_brings_back_no_value_that_was_replaced_or_removed() {
-    check_histories(true);
+    check_histories((0..2_000).chain([18_564, 79_353, 89_611]), true);
 }
