@@ -11,7 +11,7 @@ the five promises, however costly or unbuilt. What stands is in the manual, with
 | --- | --- | --- | --- |
 | [tvalues-4](bugs/tvalues-4-a-restore-by-rsync.md) | A folder that `rsync --inplace` has put back is the same as one that got a new mode. | Its files' reserved blocks differ. | **Built:** a seal on `progress`. |
 | [X83](bugs/X83-an-asking-home-replies-without-the-result.md) | A cell that decides by itself cannot know that the core has acted. | This home knew: it passed the reply on. The interface has it save the result first. | The leader's answer carries the keys' excerpts, as express does, and the home merges them before it replies. |
-| [ccore-2](bugs/found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md) | The other half was on one disk, which is gone. | That explains only why it cannot be mended afterwards. The sender knew that it sent a half. In the second marked test three homes had the job, and the loss of one disk leaves it at none. | Set a transaction's other keys aside with the one that waits for a large value. Have express carry all that is joined to a decided key, or leave that decision unconfirmed. Both cost only time. |
+| [ccore-2](bugs/found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md) | The other half was on one disk, which is gone. | That explains only why it cannot be mended afterwards. The sender knew that it sent a half. In the second marked test three homes had the job, and the loss of one disk leaves it at none. | **Built,** but for very many joined keys. Set a transaction's other keys aside with the one that waits for a large value. Have express carry all that is joined to a decided key. |
 | [values-9](bugs/values-9-an-expired-edit-shows.md) | Two rules of the merge table meet. | The table spares only a write that is concurrent with the `EXPIRE`, and this edit came after it at the same cell. The same history ends the edit in a hash, or with `DEL` for the deadline: `overlapping_lives::the_same_edit_ends_…`. | **Built,** more simply: an edit gets the end of the text that it is made on. |
 | [values-8](bugs/values-8-fast-clock-set-right-loses-a-write.md), for a ship that links | A cell that was off has only its clock. | Once linked it has the true time, and even reports its error in `time_guess_lag_ms`. | Mark lives that were set by a duration under a guessed time, and lengthen them by the lag before answering a roll call. |
 | [tokens-T8](bugs/tokens-T8-a-wrong-clock-hides-a-repeat.md), for a ship that runs on until it links | The same. | The ship knows its run's age, and a home knows the first receipt's. Together they decide it. | Receipts carry both ages, and no replica voids a doubtful run until it has both. |

@@ -13,11 +13,24 @@ In sync, a frame of up to 1 MB that has transactions crosses in pieces as a whol
 
 **Tests.** `one_winner::whole_moves::` in `sessions`.
 
-**Open.** Two tests there are expected to fail: `a_decision_does_not_carry_half_of_a_plain_transaction` and `a_move_is_whole_or_absent_while_an_earlier_element_of_its_target_crosses_in_pieces`. In both, the halves meet again unless the leader's disk is lost, which is reported.
+## Plain transactions
 
-- A decision's excerpt carries its key's part of an earlier plain transaction. Carrying all that is joined to a busy key would be the whole backlog that express is to pass.
-- A transaction passes one of its keys that is set aside for an earlier large value, since that position is not followed meanwhile.
+Two more ways tore a transaction, if the leader's disk was then lost.
 
-By the code, a group of over 1,024 keys or 1 MB also goes in parts, and so do keys under different leases.
+**It passed one of its keys that was set aside** for an earlier large value, since that position is not followed meanwhile. Now its ranges are held until the value has left (`sync/src/send/aside.rs`).
+If it was queued already, the queued windows that have transactions are read again from history, so one rule serves both cases.
 
-**[Judged again](../what-merges-define.md).** A fix exists, so it stays an open bug.
+| what to hold | why, or why not |
+| --- | --- |
+| The transaction's keys | Each cuts every window in two, and each later transaction adds more. |
+| The whole link | An urgent hold would wait for a value of the lowest priority. |
+| **The ranges of its records** | Chosen. Other writes to those wait too, but only after a transaction has met a large value. |
+
+**A decision's excerpt carried its key's part of an earlier one.** Now the leader reads its history for the transactions that the home lacks, and the group takes in all keys of the tag that those join to it, directly or not.
+A range whose transactions the home has costs one comparison, and nothing is added to a write. A record's writes count as one transaction, since it no longer tells them apart.
+
+**Tests.** `a_move_is_whole_or_absent_while_an_earlier_element_of_its_target_crosses_in_pieces` and `a_decision_does_not_carry_half_of_a_plain_transaction` failed before.
+
+**Open.** If over 1,024 keys are joined, the decision's keys go alone: `a_decision_carries_no_halves_of_over_a_thousand_transactions` is expected to fail. To leave it unconfirmed would stop a busy queue's pops for as long as
+a backlog lasts, with no fault at all, and each would lose its element to `UNCERTAIN`. By the code, these go in parts too: a group of over 1 MB, keys of different tags, transactions that lie over 32,768 records back,
+and one that runs between the search and the reading of a key's whole state.

@@ -2,9 +2,10 @@
 //!
 //! It is merged at once, which cuts the knowledge around the key until the backlog has passed there.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Now, Position, Span, Spans, Vector, Version, probe};
+use cellmesh_crdt::{Blob, Border, Dot, Frame, KeyDelta, Now, Position, Span, Spans, Vector, Version, probe};
 use cellmesh_replica::{Lsn, Origin, Record, Refusal, Replica};
 use cellmesh_sync::fetch;
 
@@ -16,6 +17,8 @@ use crate::wire::{Change, Excerpt, ExcerptContent};
 const BYTES_MAX: usize = 256 << 10;
 /// History is read in pages of this many records. Beyond the first, a small key's whole state is cheaper.
 const PAGE_RECORDS: u64 = 2048;
+/// Transactions are looked for in no more records than these.
+const JOINED_RECORDS_MAX: usize = 1 << 15;
 /// A replica whose knowledge has this many stretches takes no excerpt that would add more.
 const STRETCHES_MAX: usize = 1 << 14;
 
@@ -45,6 +48,58 @@ impl Excerpts<'_> {
         let excerpt = Excerpt { base: outline.base, upto: outline.upto, content, receipts, closings };
         let bytes = postcard::to_stdvec(&excerpt).expect("a key is plain data");
         (bytes.len() <= 2 * BYTES_MAX).then(|| (bytes.into(), lsn))
+    }
+
+    /// The keys in a span that this run's transactions join to these, directly or not, where a home lacks those transactions.
+    /// Each has the last write that it needs. There are none if there would be more than `count_max`.
+    ///
+    /// The home has `confirmed` all over the span, and `knows` more of some keys.
+    pub fn joined(
+        &mut self,
+        keys: &[&Blob],
+        span: &Span,
+        (confirmed, knows): (&Vector, impl Fn(&Blob, Dot) -> bool),
+        count_max: usize,
+    ) -> BTreeMap<Blob, Dot> {
+        let replica = &self.ahead.overlay.replica;
+        let actor = replica.actor();
+        let last = Dot { actor, sequence: replica.published().transactions.most(span).get(actor) };
+        if keys.iter().all(|key| knows(key, last)) {
+            return BTreeMap::new();
+        }
+        // A record's writes count as one transaction. So do those of the records that it goes on in.
+        let mut transactions = Vec::<Vec<(Blob, Dot)>>::new();
+        for index in 0..JOINED_RECORDS_MAX {
+            let Some(record) = self.record(index) else { break };
+            let dot = Dot { actor, sequence: record.after.get(actor) };
+            if record.has_transaction && !record.is_continued {
+                transactions.push(Vec::new());
+            }
+            if let Some(writes) = transactions.last_mut().filter(|_| record.has_transaction) {
+                writes.extend(KeyDelta::reaching(&record.keys, span).map(|delta| (delta.key.clone(), dot)));
+            }
+            if record.span.start <= span.start && span.end <= record.span.end && confirmed.covers(&record.before) {
+                break;
+            }
+        }
+        let mut by_key = BTreeMap::<&Blob, Vec<usize>>::new();
+        for (index, writes) in transactions.iter().enumerate() {
+            let lacked = writes.iter().filter(|(key, dot)| !knows(key, *dot));
+            lacked.for_each(|(key, _)| by_key.entry(key).or_default().push(index));
+        }
+        let (mut joined, mut open) = (BTreeMap::<Blob, Dot>::new(), keys.to_vec());
+        let mut left = Vec::from_iter(transactions.iter().map(Some));
+        while let Some(key) = open.pop() {
+            for (key, dot) in by_key.remove(key).into_iter().flatten().filter_map(|at| left[at].take()).flatten() {
+                joined.entry(key.clone()).and_modify(|last| *last = *dot.max(last)).or_insert(*dot);
+                open.push(key);
+            }
+            if joined.len() > count_max {
+                probe!("ahead: too many keys are joined to pass a backlog together");
+                return BTreeMap::new();
+            }
+        }
+        joined
     }
 
     fn state(&self, key: &Blob, base: &Vector, now: Now) -> Option<(ExcerptContent, Vector, Lsn)> {

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellmesh_crdt::protocol::V8;
-use cellmesh_crdt::{Border, KeyDelta, RING, Span, Vector, overlap, probe};
+use cellmesh_crdt::{Border, KeyDelta, RING, Span, Spans, Vector, overlap, probe};
 use cellmesh_replica::{Feed, Origin, Record, Replica, Source, Weighed};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
+use super::aside::Aside;
 use super::crowd::SharedWindow;
 use super::deferred::{Deferrals, Deferred, Kind, Waiting};
 use super::queue::{Cutting, Queue};
@@ -40,6 +41,7 @@ pub(super) struct Tail {
     cutting: Cutting,
     /// Whether the next record may have the rest of a transaction, so that the window must stay open for it.
     is_in_transaction: bool,
+    pub aside: Aside,
     pub queue: Queue,
     pub priorities: Priorities,
     pub taken: Taken,
@@ -64,6 +66,7 @@ impl Tail {
             bulk: Bulk::default(),
             cutting,
             is_in_transaction: false,
+            aside: Aside::default(),
             takes_lots: false,
             has_new_chunks: false,
             queue,
@@ -110,6 +113,39 @@ impl Tail {
         followed.into_iter().map(|(span, _)| span).inspect(|span| self.abandon(span)).collect()
     }
 
+    /// Notes a span whose frame crosses in pieces, before it is abandoned.
+    pub fn set_aside(&mut self, span: &Span) {
+        if self.cutting == Cutting::Avoided {
+            self.close_window();
+        }
+        self.aside.add(span, self.queue.with_transactions());
+    }
+
+    /// What it follows of the spans whose queued frames must be read again, since they lack a half of a transaction.
+    pub fn take_torn(&mut self) -> Vec<Span> {
+        if !self.aside.take_is_torn() {
+            return Vec::new();
+        }
+        self.close_window();
+        let spans = Spans::from_iter(self.queue.with_transactions().map(|frame| frame.span.clone()));
+        spans.iter().flat_map(|span| entries_within(&self.cursors, span)).map(|(span, _)| span).collect()
+    }
+
+    /// Follows the spans of the next transactions no further, if one of their keys is set aside.
+    fn wait_with_aside(&mut self, records: &[(u64, Weighed)]) {
+        let count = records.iter().position(|(_, it)| !it.record.is_continued).map_or(records.len(), |last| last + 1);
+        if !records[..count].iter().any(|(_, it)| self.aside.has_key_of(&it.record)) {
+            return;
+        }
+        for (position, Weighed { record, .. }) in &records[..count] {
+            for (span, _) in entries_within(&self.cursors, &record.span).into_iter().filter(|it| it.1 <= *position) {
+                probe!("sync: a transaction waits with a key that is set aside");
+                self.cursors.remove(span.clone());
+                self.aside.hold(span);
+            }
+        }
+    }
+
     pub fn close_window(&mut self) {
         self.close_window_over(&RING);
     }
@@ -149,10 +185,13 @@ impl Tail {
                 lost.extend(behind);
                 continue;
             };
-            for &(position, ref weighed @ Weighed { ref record, .. }) in &records {
+            for (index, &(position, ref weighed @ Weighed { ref record, .. })) in records.iter().enumerate() {
                 if self.weight() >= weight_max && !self.is_in_transaction {
                     (reached, self.has_stopped_short) = (position, true);
                     break;
+                }
+                if record.has_transaction && !self.aside.is_empty() {
+                    self.wait_with_aside(&records[index..]);
                 }
                 let is_bulk = self.bulk.takes(record, config.batch_bytes_min);
                 for (span, cursor) in entries_within(&self.cursors, &record.span) {

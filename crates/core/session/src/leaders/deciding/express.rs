@@ -4,6 +4,7 @@
 //! It goes as forwarded work, which passes bulk sync. The answer waits for no disk, and says how much is saved.
 //!
 //! An excerpt has all writes to its key. So the keys that unconfirmed decisions join form a *group*, of which a home merges all or none.
+//! It takes in the keys of their tags that any transaction joins to them, if the home lacks that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -11,7 +12,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::Excerpts;
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Vector, hash_tag, overlap, probe};
 use cellmesh_replica::Lsn;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -53,6 +54,18 @@ struct Wanted {
     held: BTreeMap<CellId, Held>,
     /// The last write about which each home has yet to answer.
     asked: BTreeMap<CellId, Dot>,
+}
+
+impl Wanted {
+    fn new(dot: Dot, group: u64, now: Duration) -> Self {
+        Self { dot, open_from: None, group, wanted_at: now, held: [].into(), asked: [].into() }
+    }
+
+    fn due(&self, home: &CellId, (key, dot): (Blob, Dot), group: u64, is_asked: bool) -> Due {
+        let held = self.held.get(home);
+        let (told, is_fetched) = (held.map(|it| it.known.clone()), held.is_some_and(|it| it.is_fetched));
+        Due { group, key, dot, told, is_fetched, is_asked }
+    }
 }
 
 struct Due {
@@ -108,7 +121,7 @@ impl Express {
 
     /// A key that is open already stays in its group.
     fn open(&mut self, (key, dot): &(Blob, Dot), group: u64, now: Duration) {
-        let new = || Wanted { dot: *dot, open_from: None, group, wanted_at: now, held: [].into(), asked: [].into() };
+        let new = || Wanted::new(*dot, group, now);
         let wanted = self.keys.entry(key.clone()).or_insert_with(new);
         if wanted.dot.actor != dot.actor {
             *wanted = new();
@@ -147,12 +160,29 @@ impl Express {
             (first <= dot.sequence).then_some((key, wanted, dot))
         }));
         let groups = BTreeSet::from_iter(open.iter().filter(|(_, it, dot)| !is_asked(it, dot)).map(|it| it.1.group));
-        let due = open.into_iter().filter(|(_, it, _)| groups.contains(&it.group)).map(|(key, wanted, dot)| {
-            let held = wanted.held.get(home);
-            let (told, is_fetched) = (held.map(|it| it.known.clone()), held.is_some_and(|it| it.is_fetched));
-            Due { group: wanted.group, key: key.clone(), dot, told, is_fetched, is_asked: is_asked(wanted, &dot) }
-        });
+        let due = open.into_iter().filter(|(_, it, _)| groups.contains(&it.group));
+        let due = due.map(|(key, it, dot)| it.due(home, (key.clone(), dot), it.group, is_asked(it, &dot)));
         due.sorted_by_key(|due| due.group).collect()
+    }
+
+    /// What a home has said of each key.
+    fn told_by(&self, home: &CellId) -> BTreeMap<Blob, Vector> {
+        self.keys.iter().filter_map(|(key, it)| Some((key.clone(), it.held.get(home)?.known.clone()))).collect()
+    }
+
+    /// Adds keys that transactions join to the groups. Nothing waits for these, so they are only kept for the home's answers.
+    fn add_joined(&mut self, due: &mut Vec<Due>, joined: Vec<(u64, Blob, Dot)>, home: &CellId, now: Duration) {
+        for (group, key, dot) in joined {
+            let wanted = self.keys.entry(key.clone()).or_insert_with(|| Wanted::new(dot, group, now));
+            match due.iter_mut().find(|it| it.group == group && it.key == key) {
+                Some(it) => (it.dot, it.is_asked) = (it.dot.max(dot), it.is_asked && dot <= it.dot),
+                None => {
+                    wanted.wanted_at = if wanted.open_from.is_none() { now } else { wanted.wanted_at };
+                    due.push(wanted.due(home, (key, dot), group, false));
+                }
+            }
+        }
+        due.sort_by_key(|due| due.group);
     }
 
     /// The homes that have said that they have a write on their disks.
@@ -228,6 +258,32 @@ impl Sent {
 }
 
 impl Executor {
+    /// The keys that must go with each group, for a home that has confirmed so much to sync and has told of some keys.
+    fn joined_to(
+        &self,
+        due: &[Due],
+        (confirmed, told): (&Knowledge, &BTreeMap<Blob, Vector>),
+        excerpts: &mut Excerpts,
+    ) -> Vec<(u64, Blob, Dot)> {
+        let (view, mut joined) = (self.view.load(), Vec::new());
+        let Some(map) = &view.map else { return joined };
+        let knows = |key: &Blob, dot: Dot| {
+            told.get(key).is_some_and(|known| known.has(dot))
+                || confirmed.least(&Border::around_key(Position::of(key), key)).has(dot)
+        };
+        for group in due.chunk_by(|one, next| one.group == next.group) {
+            let keys = Vec::from_iter(group.iter().map(|it| &it.key));
+            let tagged = keys.iter().filter(|key| hash_tag(key).is_some()).map(|key| Position::of(key));
+            let near = |at: Position| overlap(&Border::around(at.tag_range()), &map.range_at(at).stretch.span());
+            for span in tagged.filter_map(near).dedup() {
+                let room = KEYS_MAX.saturating_sub(group.len());
+                let found = excerpts.joined(&keys, &span, (&confirmed.least(&span), knows), room);
+                joined.extend(found.into_iter().map(|(key, dot)| (group[0].group, key, dot)));
+            }
+        }
+        joined
+    }
+
     /// Sends these homes what is due. It may read the disk.
     pub(super) fn send_express(&self, seat: &Seat, homes: &[&CellId], now: Now) {
         let Some(mut express) = seat.express.try_lock().filter(|it| now.uptime >= it.due_at) else { return };
@@ -238,14 +294,17 @@ impl Executor {
         express.forget_unwanted(now.uptime);
         for &home in homes {
             let room_bytes = BYTES_MAX.saturating_sub(express.unanswered_bytes.get(home).copied().unwrap_or(0));
-            let due = if room_bytes > 0 { express.due_for(home, &published) } else { Vec::new() };
+            let mut due = if room_bytes > 0 { express.due_for(home, &published) } else { Vec::new() };
             if due.is_empty() {
                 continue;
             }
             probe!("session: a decision goes by express");
-            let (keys, bytes, lsn) = MutexGuard::unlocked(&mut express, || {
-                pack(&due, &self.host.confirmed_by(home), room_bytes, &mut excerpts, now)
-            });
+            let (confirmed, told) = (self.host.confirmed_by(home), express.told_by(home));
+            let joined =
+                MutexGuard::unlocked(&mut express, || self.joined_to(&due, (&confirmed, &told), &mut excerpts));
+            express.add_joined(&mut due, joined, home, now.uptime);
+            let (keys, bytes, lsn) =
+                MutexGuard::unlocked(&mut express, || pack(&due, &confirmed, room_bytes, &mut excerpts, now));
             *express.unanswered_bytes.entry(home.clone()).or_default() += bytes;
             let writes = Vec::from_iter(keys.iter().map(|it| (it.key.clone(), it.dot)));
             for (key, dot) in &writes {

@@ -105,7 +105,6 @@ fn a_move_of_an_element_that_crosses_in_pieces_is_whole_or_absent() {
 
 /// See `journal/bugs/found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md`.
 #[test]
-#[should_panic(expected = "a transaction is torn")]
 fn a_decision_does_not_carry_half_of_a_plain_transaction() {
     let (mut world, client) = queue(&["old".into()]);
     push(&mut world, client, "{t}bulk", &backlog());
@@ -116,11 +115,50 @@ fn a_decision_does_not_carry_half_of_a_plain_transaction() {
 
 /// See the same.
 #[test]
-#[should_panic(expected = "a transaction is torn")]
 fn a_move_is_whole_or_absent_while_an_earlier_element_of_its_target_crosses_in_pieces() {
     let (mut world, client) = queue(&["job".into()]);
     push(&mut world, client, "{t}work", &[noise(600_000, 0)]);
     world.pass(SECOND / 5);
     world.send(client, "LMOVE {t}q {t}work LEFT RIGHT");
     assert_eq!(copies_left(world, SECOND, "job", &["{t}q", "{t}work"]), [1, 1], "a transaction is torn");
+}
+
+#[test]
+fn a_move_that_is_queued_behind_a_large_element_of_its_target_is_whole_or_absent() {
+    for after_ms in [300, 1000, 3500, 6000] {
+        let (mut world, client) = queue(&["job".into()]);
+        push(&mut world, client, "{t}bulk", &backlog()[..100]);
+        push(&mut world, client, "{t}work", &[noise(600_000, 0)]);
+        world.send(client, "MESH READS LOCAL; LMOVE {t}q {t}work LEFT RIGHT");
+        let copies = copies_left(world, Duration::from_millis(after_ms), "job", &["{t}q", "{t}work"]);
+        assert_eq!(copies, [1, 1], "{after_ms} ms");
+    }
+}
+
+/// Behind a backlog, has each of so many transactions add a job to `{t}q` and write a key of its own. Then pops, and kills the leader.
+fn jobs_and_their_keys_after_a_pop(count: usize) -> [String; 2] {
+    let (mut world, client) = queue(&["old".into()]);
+    let [first, second, third] = homes_of(&world, "{t}");
+    world.sim.limits.bytes_per_second = 1_000_000;
+    (0..8).for_each(|_| push(&mut world, client, "{t}bulk", &backlog()));
+    let add = |number| format!("MULTI; RPUSH {{t}}q job; SET {{t}}job{number} 1; EXEC");
+    assert!(!world.run(client, &(0..count).map(add).join(";")).contains('-'));
+    assert_eq!(world.run(client, "LPOP {t}q"), "old");
+    world.pass(SECOND / 2);
+    world.crash(first);
+    world.pass(SECOND * 20);
+    let keys = (0..count).map(|number| format!("{{t}}job{number}")).join(" ");
+    [second, third].map(|home| world.run_at(home, &format!("MESH READS LOCAL; LLEN {{t}}q; EXISTS {keys}")))
+}
+
+#[test]
+fn a_decision_carries_the_keys_of_all_the_transactions_that_wrote_to_its_own() {
+    assert_eq!(jobs_and_their_keys_after_a_pop(200), ["OK; 200; 200"; 2]);
+}
+
+/// A known bug: see `journal/bugs/found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md`.
+#[test]
+#[should_panic(expected = "a transaction is torn")]
+fn a_decision_carries_no_halves_of_over_a_thousand_transactions() {
+    assert_eq!(jobs_and_their_keys_after_a_pop(1100), ["OK; 1100; 1100"; 2], "a transaction is torn");
 }
