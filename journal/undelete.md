@@ -23,7 +23,7 @@ Only the dots cannot come back, and four things went by them:
 
 Flattening a document loses the names of its arrays. Bringing its edits back unmarked lays them over a text that the ship has replaced them by.
 
-Each old write gets an heir of its own, at 2 to 6 bytes, until a key's list takes 512 KiB. [After that](bugs/undelete-1-a-dark-deadline-spares-too-much.md) neighbouring dots share one.
+Each old write gets an heir of its own, at 2 to 6 bytes, [however many there are](bugs/undelete-1-a-dark-deadline-spares-too-much.md).
 
 **A cell that is back already** may have left lives, edits and a group's progress in a key that does not exist. Those stay, and are merged with what comes back. Only a deadline that has passed is deleted, since it may be [the very mistake](bugs/undelete-4-a-deletion-by-expire.md).
 

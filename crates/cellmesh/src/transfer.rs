@@ -131,9 +131,6 @@ impl<'a> ArchiveSession<'a> {
         if let [cellmesh_transfer::IS_GONE, key] = request {
             return Ok(self.0.is_gone(key)?.into());
         }
-        if let [cellmesh_transfer::SHARES_HEIRS, key] = request {
-            return Ok(self.0.would_share_heirs(key)?.into());
-        }
         let [b"SCAN", cursor, b"MATCH", pattern, b"COUNT", count] = request else { return self.0.read(request) };
         let (index, position) = str::from_utf8(cursor)?.split_once(' ').unwrap_or(("0", "0"));
         let (names, next) =

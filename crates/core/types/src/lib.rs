@@ -61,5 +61,5 @@ pub use kind::Kind;
 pub use lost::{give_up_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};
 pub use precedents::{Precedence, Precedent};
-pub use revival::{Merged, would_share_heirs};
+pub use revival::Merged;
 pub use rights::KeyUse;

@@ -62,11 +62,6 @@ impl<'a> Archives<'a> {
         Ok(conflicts.into_iter().map(|conflict| (conflict.path, conflict.value)).collect())
     }
 
-    /// Whether the key has too many writes for a dark cell's deadline to tell them apart, once it is back.
-    pub fn would_share_heirs(&mut self, key: &[u8]) -> Result<bool> {
-        self.reading(key)?.source.with_key(key, cellmesh_types::would_share_heirs)
-    }
-
     fn reading(&mut self, key: &[u8]) -> Result<&mut Reading<'a>> {
         let last = self.last.take().filter(|last| *last.key == *key).map_or_else(|| self.find(key), Ok)?;
         Ok(self.last.insert(last))

@@ -30,7 +30,7 @@ use anyhow::{Result, bail};
 pub use connection::{Connection, Request};
 pub use export::{ExportOptions, Exported, export, export_as_it_is};
 pub use import::{ImportOptions, Imported, import};
-pub use undelete::{IS_GONE, SHARES_HEIRS, UndeleteOptions, Undeleted, Verdict, undelete};
+pub use undelete::{IS_GONE, UndeleteOptions, Undeleted, Verdict, undelete};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {

@@ -24,8 +24,6 @@ const DIGEST_BYTES: usize = 8;
 
 /// Asks the backups whether one of them has seen a key go that another still has.
 pub const IS_GONE: &[u8] = b"BACKUPS.GONE";
-/// Asks them whether a key has too many writes to merge exactly with a dark cell's deadline.
-pub const SHARES_HEIRS: &[u8] = b"BACKUPS.SHARESHEIRS";
 
 /// What to get back.
 #[derive(clap::Args)]
@@ -66,8 +64,6 @@ pub enum Verdict {
     EndsInParts,
     /// The cell has refused it, or a page of it, for its size.
     NoRoom,
-    /// A holder is dark, and its deadline could not tell all of the key's writes apart.
-    TooLargeForDarkness,
 }
 
 impl Display for Verdict {
@@ -83,7 +79,6 @@ impl Display for Verdict {
             Self::Stock => "stock",
             Self::EndsInParts => "ending in parts",
             Self::NoRoom => "refused for lack of room",
-            Self::TooLargeForDarkness => "too large while a holder is dark",
         })
     }
 }
@@ -115,10 +110,6 @@ impl Undeleted {
         ensure!(
             !self.counts.contains_key(&Verdict::Unfinished),
             "only a part of each unfinished key is back; stop its clients, delete it, and run this again"
-        );
-        ensure!(
-            !self.counts.contains_key(&Verdict::TooLargeForDarkness),
-            "the large keys are not back; run this again once their holders have merged, or use `export --backup` and `import`"
         );
         Ok(())
     }
@@ -153,7 +144,7 @@ pub fn undelete(
         *counts.entry(verdict).or_default() += 1;
         report(key, verdict)
     };
-    let mut job = Job { cluster, darkness: &darkness, is_dry_run: options.dry_run, report: &mut report };
+    let mut job = Job { cluster, is_dry_run: options.dry_run, report: &mut report };
     let done = for_each_page_of_keys(backups, &options.pattern, |backups, keys| job.take_keys(backups, keys));
     done.context("not every key is back; run it again")?;
     Ok(Undeleted { counts, is_dry_run: options.dry_run, darkness, objection })
@@ -174,7 +165,7 @@ fn objection(
             missing.extend((verdict == Verdict::Restored).then(|| key.to_vec()));
             Ok(())
         };
-        Job { cluster, darkness, is_dry_run: true, report: &mut report }.take_keys(backups, keys)?;
+        Job { cluster, is_dry_run: true, report: &mut report }.take_keys(backups, keys)?;
         if !missing.is_empty() {
             match darkness.holders_of(cluster, &missing.iter().map(Vec::as_slice).collect_vec()) {
                 Ok(dark) => {
@@ -262,7 +253,6 @@ impl Revival {
 
 struct Job<'a> {
     cluster: &'a mut dyn Connection,
-    darkness: &'a Darkness,
     is_dry_run: bool,
     report: &'a mut dyn FnMut(&[u8], Verdict) -> Result<()>,
 }
@@ -302,7 +292,6 @@ impl Job<'_> {
                 None if ends_in_parts(backup, key, saved)? => Verdict::EndsInParts,
                 None if (0..=now_ms).contains(&saved.deadline_ms) => Verdict::Expired,
                 None if ask(backup, &[request(&[IS_GONE, key])])?[0].as_integer() == Some(1) => Verdict::Gone,
-                None if self.is_too_large(backup, key, saved)? => Verdict::TooLargeForDarkness,
                 None if self.is_dry_run => Verdict::Restored,
                 None => {
                     absent.push((*key, saved, Revival::read(backup, key, FIRST_CURSOR)?));
@@ -322,14 +311,6 @@ impl Job<'_> {
             (self.report)(key, verdict)?;
         }
         Ok(())
-    }
-
-    fn is_too_large(&mut self, backup: &mut dyn Connection, key: &[u8], saved: &Page) -> Result<bool> {
-        let mut may_be_held =
-            || self.darkness.holders_of(self.cluster, &[key]).map_or(true, |dark| !dark[0].is_empty());
-        Ok(saved.next.is_some()
-            && may_be_held()
-            && ask(backup, &[request(&[SHARES_HEIRS, key])])?[0].as_integer() == Some(1))
     }
 
     /// The cursor of the page that the cluster's key needs next, if it is unfinished.

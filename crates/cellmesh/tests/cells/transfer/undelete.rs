@@ -390,12 +390,12 @@ async fn nothing_is_written_unasked_beside_a_dark_holder_and_what_cannot_come_ba
 
     cluster.run(CELL, "DEL {west}note {east}note {east}crew {east}large").await?;
     let refusal = undelete(&cluster, &options[..4]).await.unwrap_err().to_string();
-    assert!(refusal.contains("hold 2 of the missing keys") && refusal.contains("ship"), "{refusal}");
+    assert!(refusal.contains("hold 3 of the missing keys") && refusal.contains("ship"), "{refusal}");
     assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
     let said = undelete(&cluster, &["--backup", &backup, "--match", "{east}note", "--force"]).await?;
     assert!(said.contains("had lost a conflict: \"lost\""), "{said}");
-    let refusal = undelete(&cluster, &options).await.unwrap_err().to_string();
-    assert!(refusal.contains("the large keys are not back"), "{refusal}");
-    assert_eq!(cluster.run(CELL, "EXISTS {west}note {east}note {east}crew {east}large").await?, "3");
+    undelete(&cluster, &options).await?;
+    assert_eq!(cluster.run(CELL, "EXISTS {west}note {east}note {east}crew {east}large").await?, "4");
+    assert_eq!(cluster.run(CELL, "SCARD {east}large").await?, "280000");
     Ok(())
 }

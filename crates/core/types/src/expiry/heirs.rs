@@ -4,7 +4,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit};
+use cellmesh_crdt::{Blob, Dot, Key, Part, Unit};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -20,10 +20,15 @@ use super::{EXPIRY_UNIT, Expiry, expire_unit, read, remove_spent};
 use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::{number, payload, value};
 
-/// The name of the part that holds them.
+/// The name of the part that holds them. From protocol 8 on, each page but the first has its lineages in a part of its own,
+/// whose name starts so. They take 2 to 6 bytes a write, and no page writes the earlier ones again.
 pub(super) const HEIRS: &[u8] = &[0, 0, 3];
 /// The name of the part that holds [`Overruled`] lives once the records which had overruled them have gone.
 pub(super) const OVERRULED: &[u8] = &[0, 0, 4];
+
+pub(super) fn holds_heirs(part: &Part) -> bool {
+    (*part.name).starts_with(HEIRS)
+}
 
 pub(crate) type Lives = Vec<DeletedLife>;
 
@@ -118,6 +123,18 @@ impl Heirs {
         stored.unit(EXPIRY_UNIT).map(Self::of).unwrap_or_default()
     }
 
+    /// The same without the pages that have parts of their own.
+    pub fn read_head(stored: &mut dyn Key) -> Self {
+        stored.unit(EXPIRY_UNIT).map(Self::head_of).unwrap_or_default()
+    }
+
+    pub fn write_page(stored: &mut dyn Key, writes: Vec<Lineage>) {
+        if let Some(first) = writes.first() {
+            let name = payload::join(&[HEIRS, &payload::encode(&first.heirs.1)]);
+            stored.put(EXPIRY_UNIT, &name, 0, payload::encode(&Self { writes, ..Self::default() }));
+        }
+    }
+
     /// The last heir of each lineage.
     pub fn last_writes(&self) -> impl Iterator<Item = Dot> {
         self.writes.iter().map(|lineage| lineage.heirs.1)
@@ -170,6 +187,17 @@ impl Heirs {
 
 impl<Steps: AsRef<[u8]> + Default> Heirs<Steps> {
     pub(super) fn of<'a>(expiry: &'a Unit) -> Self
+    where
+        Steps: Deserialize<'a>,
+    {
+        let mut all = Self::head_of(expiry);
+        let pages = payload::parts_under(&expiry.parts, HEIRS).iter().filter(|part| *part.name != *HEIRS);
+        let pages = pages.flat_map(|part| &part.versions).filter_map(payload::decode::<Self>);
+        all.writes.extend(pages.flat_map(|page| page.writes));
+        all
+    }
+
+    fn head_of<'a>(expiry: &'a Unit) -> Self
     where
         Steps: Deserialize<'a>,
     {

@@ -27,10 +27,6 @@ impl Lineage {
 }
 
 impl<Steps: AsRef<[u8]>> Lineage<Steps> {
-    pub fn bytes(&self) -> usize {
-        self.steps.as_ref().len()
-    }
-
     /// The heirs of these writes. The steps are read only if those are some of its own, and not all.
     pub(super) fn heirs_of(&self, writes: &Stretches) -> Vec<Stretch> {
         if writes.has_all(self.deleted) {

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Blob, Dot, Key, Vector, probe};
 
 use super::claim::Terms;
-use super::heirs::{HEIRS, Heirs, OVERRULED, stood_for};
+use super::heirs::{Heirs, OVERRULED, holds_heirs, stood_for};
 use super::held::{Held, Origin};
 use super::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use super::life::{DEADLINES, NewLife};
@@ -128,7 +128,7 @@ fn writers(key: &mut dyn Key) -> (Vec<Dot>, Vec<Blob>) {
 
 fn remove_lives_and_claims(key: &mut dyn Key) {
     remove_parts(key, |part| {
-        !holds_notes(part) && ![LAPSES, EARLIER_PAST, SHROUDS, HEIRS, OVERRULED].contains(&&*part.name)
+        !holds_notes(part) && !holds_heirs(part) && ![LAPSES, EARLIER_PAST, SHROUDS, OVERRULED].contains(&&*part.name)
     });
 }
 

@@ -4,15 +4,14 @@
 //! knows the key: the times of assignments, the names of texts, ranks, tickets and births. [`Heirs`] say which
 //! dots they stand for. See `journal/undelete.md`.
 
-mod heirs_fit;
 mod merged;
 mod page;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Dot, Key};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 
-pub use self::heirs_fit::would_share_heirs;
 pub use self::merged::Merged;
 use self::page::Page;
 pub(crate) use self::page::{Saved, SavedNumber};
@@ -29,12 +28,6 @@ pub(crate) const COMMANDS: &[Command] =
 
 /// A page holds stored forms, which no type's own command has checked.
 pub(crate) const OPERATORS_COMMANDS: &[Command] = &[Command::write("key.revive", 3, revive)];
-
-/// Each write gets an heir of its own until the key's lineages take this much, at 2 to 6 bytes a write. They stay in memory
-/// with the key's deadlines.
-const LINEAGE_BYTES_MAX: usize = 512 << 10;
-/// About how many heirs each page gets after that.
-const SHARED_HEIRS: usize = 4;
 
 /// `cursor`. Gives the next cursor or nil, and a page.
 fn saved(entry: &mut Entry, args: Args) -> Outcome {
@@ -67,7 +60,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
         entry.forget_ended();
         Heirs::amend_notes(entry.stored(), &lives, &heirs.lives, deadline_ms);
     }
-    let mut heirs = if earlier.is_none() { heirs } else { Heirs::read(entry.stored()) };
+    let mut heirs = if earlier.is_none() { heirs } else { Heirs::read_head(entry.stored()) };
     let is_under_a_life = earlier.as_ref().is_some_and(|it| it.has_life(entry.stored()));
     let begin_write = if is_under_a_life { Entry::begin_write } else { Entry::begin_write_apart };
 
@@ -76,14 +69,17 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     let progress = items.extract_if(.., |item| stream::saved::is_progress(item)).collect_vec();
     let items = items.into_iter().filter_map(|item| beside_stored(entry, item)).collect_vec();
     let assigned = items.iter().map(|item| item.unit.clone()).dedup().collect_vec();
-    let is_exact = heirs.writes.iter().map(Lineage::bytes).sum::<usize>() < LINEAGE_BYTES_MAX;
-    let pairs = put_items(entry, items, is_exact, begin_write);
-    heirs.writes.extend(pairs.chunk_by(|one, next| one.0.actor == next.0.actor).filter_map(Lineage::new));
+    let pairs = put_items(entry, items, begin_write);
+    let lineages = pairs.chunk_by(|one, next| one.0.actor == next.0.actor).filter_map(Lineage::new).collect_vec();
 
     let began = pairs.first().map_or_else(|| entry.number_pending(), |(_, heir)| *heir);
     numbers.into_iter().for_each(|it| it.estate.put(entry, &it.unit, &it.place, began.sequence));
     assigned.iter().for_each(|unit| number::renew_stubs(entry, unit));
     entry.end_write();
+    match earlier.is_some() && entry.allows(V8) {
+        true => Heirs::write_page(entry.stored(), lineages),
+        false => heirs.writes.extend(lineages),
+    }
     let (began, last_unit) = earlier.map_or((began, last_unit), |it| (it.began, it.last_unit));
     heirs.unfinished = next.map(|cursor| Unfinished { cursor, began, last_unit });
     // From here on, the lives that other cells have set cover the heirs.
@@ -106,21 +102,13 @@ fn beside_stored(entry: &mut Entry, item: Saved) -> Option<Saved> {
     stream::saved::joined(&item, unit).or((stored.time_ms < item.time_ms).then_some(item))
 }
 
-/// Writes the items in the order of their old dots, and returns those with their heirs. Unless it is exact, an actor's
-/// neighbouring dots share one, which stands for the last of them. The write goes on afterwards.
-fn put_items<'a>(
-    entry: &mut Entry<'a>,
-    mut items: Vec<Saved>,
-    is_exact: bool,
-    begin_write: fn(&mut Entry<'a>),
-) -> Vec<(Dot, Dot)> {
+/// Writes the items in the order of their old dots, and returns those with their heirs. The write goes on afterwards.
+fn put_items<'a>(entry: &mut Entry<'a>, mut items: Vec<Saved>, begin_write: fn(&mut Entry<'a>)) -> Vec<(Dot, Dot)> {
     items.sort_by_key(|item| item.dot);
-    let writes = items.chunk_by(|one, next| one.dot == next.dot).collect_vec();
-    let count = if is_exact { 1 } else { writes.len().div_ceil(SHARED_HEIRS) };
     let (mut pairs, now_ms) = (Vec::new(), entry.hybrid_time_ms());
     begin_write(entry);
-    for shared in writes.chunk_by(|one, next| one[0].dot.actor == next[0].dot.actor).flat_map(|it| it.chunks(count)) {
-        for item in shared.iter().copied().flatten() {
+    for write in items.chunk_by(|one, next| one.dot == next.dot) {
+        for item in write {
             // A write that replaced the saved one may have its time.
             entry.put(&item.unit, &item.part, item.time_ms.min(now_ms).saturating_sub(1), item.payload.clone());
         }
@@ -129,7 +117,7 @@ fn put_items<'a>(
         if pairs.is_empty() {
             begin_write(entry);
         }
-        pairs.push((shared[shared.len() - 1][0].dot, heir));
+        pairs.push((write[0].dot, heir));
     }
     pairs
 }

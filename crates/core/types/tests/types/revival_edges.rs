@@ -1,5 +1,6 @@
 //! The edges of bringing a key back: writes that a dark cell had seen in part, pages, rounds, and what cannot be known.
 
+use cellmesh_crdt::protocol::{V7, V8};
 use cellmesh_types::collect::census;
 use cellmesh_types::delete_expired;
 use cellmesh_types::testing::{Cell, merge_all};
@@ -50,11 +51,26 @@ fn a_dark_deadline_takes_just_the_members_that_it_had_seen() {
     [40, 25_000].into_iter().for_each(check_set_of_single_writes);
 }
 
-/// A known bug: see `journal/bugs/undelete-1-a-dark-deadline-spares-too-much.md`.
+/// See `journal/bugs/undelete-1-a-dark-deadline-spares-too-much.md`.
 #[test]
-#[should_panic(expected = "an expired write stays")]
-fn a_dark_deadline_takes_a_member_that_shares_its_heir_with_a_later_one() {
+fn a_dark_deadline_takes_just_what_it_had_seen_of_a_key_of_very_many_writes() {
     check_set_of_single_writes(275_000);
+}
+
+#[test]
+fn no_page_writes_the_heirs_of_earlier_ones_again_and_a_second_undelete_has_them_all() {
+    let unseen = (0..45_000).map(|member| format!("a: SADD k {member}")).join("; ");
+    for protocol in [V7, V8] {
+        let mut cells = play(&format!("a: SADD k seen; merge; b: EXPIRE k 25; {unseen}"));
+        cells[0].protocol = protocol;
+        delete_and_revive(&mut cells[0], &[]);
+        let heirs = Vec::from_iter(cells[0].units("k")[0].parts.iter().map(|part| part.versions[0].payload.len()));
+        assert_eq!(heirs.iter().all(|bytes| *bytes < 45_000), protocol == V8, "{heirs:?}");
+        delete_and_revive(&mut cells[0], &[]);
+        merge_all(&mut cells);
+        cells[0].clock_ms += 50_000;
+        assert_eq!(cells[0].run("SCARD k"), "45000");
+    }
 }
 
 #[test]
