@@ -31,12 +31,16 @@ The plan was one stub for each actor, and no list. That keeps what a void needs,
 | A short list in each actor's stub | Ended actors' stubs would take five times the room. |
 | **One stub with the last eight resets, and an own stub for each actor once that is full** | Chosen. Up to eight resetters, nothing changes. |
 
-A reset that is off the list counts as seen by any dark assignment, since eight others have followed it and so it is no mistaken deletion. That is a guess in one case: a faulty script that ran at over eight cells.
+A reset that is off the list counts as seen by a dark assignment whose own list is full, since eight others have followed it and so it is no mistaken deletion. At first any assignment did, though a shorter list is complete.
+That is still a guess in one case: a faulty script ran at over eight cells, and the dark cell had seen eight others' resets. `resets::an_undelete_keeps_it_too_…` is expected to fail. It takes `--force`, or a holder that goes dark during the run.
+Eight dots cannot say which of any number of resets a ship had seen, so an exact answer needs the long list that this entry removed. Noting the backup's list in the estate would only move the case to eight resets since the backup.
 The first form forgot that a reset was overtaken when its actor reset again, and `undelete` gave 5321 for 5000. So a reset that drops only a few says so in their own stubs.
 
 A list of release 0.7.0 shrinks by 32 with each reset. All at once, a hundred concurrent resets would each write hundreds of own stubs.
 
-Deleting a whole hash writes the cuts of earlier resets again as its own, so `undelete` no longer knows whose they were. Release 0.7.0 does the same: see [undelete-5](bugs/undelete-5-a-dark-write-is-taken-to-have-seen-all.md).
+Deleting a whole hash writes the cuts of earlier resets again as its own. So `undelete` no longer knew whose they were, and brought back increments that a dark cell had seen reset, as 0.7.0 does.
+Now such a cut ends with its originals, which older readers ignore. That is about 15 bytes on each, in a deleted key, until the next round. Removing the members one by one would have made `DEL` cost a record for each.
+`an_undelete_takes_just_what_a_dark_assignment_had_seen_…` excused those deletions, and no longer does.
 
 ## Trims
 

@@ -56,12 +56,13 @@ impl Legacy {
     }
 
     /// Takes the chosen writes out, as far as one of the points tells their worth.
-    fn lose(&mut self, is_chosen: impl Fn(Dot) -> bool, points: &[Cut]) {
+    fn lose(&mut self, is_chosen: impl Fn(Dot) -> bool, points: &[(Dot, Cut)]) {
         let last = Dot { sequence: self.to.sequence, ..self.run };
         if is_chosen(last) || self.heirs.iter().copied().any(&is_chosen) {
             return self.lose_up_to(self.to.clone());
         }
-        let chosen = points.iter().filter(|point| point.run == self.run && is_chosen(point.seen()));
+        let chosen =
+            points.iter().map(|(_, point)| point).filter(|point| point.run == self.run && is_chosen(point.seen()));
         if let Some(point) = chosen.max_by_key(|point| point.seen_sequence) {
             self.lose_up_to(Point { sequence: point.seen_sequence, total: point.total.clone() });
         }
@@ -185,8 +186,14 @@ impl Estate {
     }
 }
 
-fn points<'a>(number: &Number<'a>) -> Vec<Cut<'a>> {
-    number.items().filter_map(Cut::decode).collect()
+/// Each with the write that made it. One that was carried over counts as that write's and as its originals.
+fn points<'a>(number: &Number<'a>) -> Vec<(Dot, Cut<'a>)> {
+    let with_originals = |cut: Cut<'a>| {
+        let originals = cut.originals().into_iter().filter(|(reset, ..)| *reset != cut.item.version.dot);
+        let originals = originals.map(|(reset, seen_sequence, total)| (reset, Cut { seen_sequence, total, ..cut }));
+        Vec::from_iter(originals.chain([(cut.item.version.dot, cut.clone())]))
+    };
+    number.items().filter_map(Cut::decode).flat_map(with_originals).collect()
 }
 
 /// Tells the writes of the commands that brought the number back.
@@ -205,16 +212,18 @@ fn rivals(number: &Number) -> Vec<Dot> {
 
 /// The last of each actor's writes to the number that the rivals had seen. A stub that knows of the heir is later than they are.
 ///
-/// An [overtaken](super::stubs) reset counts as theirs, since no stub tells any more whether they had seen it.
+/// An [overtaken](super::stubs) reset counts as theirs if their own lists are full, since no stub then tells whether they had seen it.
 fn seen_by(rivals: &[Dot], heir: Dot, number: &Number) -> Vector {
     let is_of_revival = is_of_revival(number);
     let stubs = number.items().filter(|item| item.role == Role::Stub && !is_of_revival(item.version.dot));
     let stubs = stubs.map(|stub| stub.witnessed().collect::<Vector>());
-    let stubs = stubs.filter(|stub| !stub.has(heir) && rivals.iter().any(|rival| stub.has(*rival)));
+    let stubs = Vec::from_iter(stubs.filter(|stub| !stub.has(heir) && rivals.iter().any(|rival| stub.has(*rival))));
     let overtaken = super::stubs::overtaken(number.unit, &number.place);
-    let seen = stubs.fold(overtaken.join(&rivals.iter().copied().collect()), |seen, stub| seen.join(&stub));
-    let cuts = points(number).into_iter().filter(|point| seen.has(point.item.version.dot));
-    cuts.map(|cut| cut.seen()).chain(seen.dots()).collect()
+    let is_unknown = stubs.iter().any(super::stubs::is_full) || rivals.iter().any(|rival| overtaken.has(*rival));
+    let assumed = is_unknown.then_some(&overtaken);
+    let seen = stubs.iter().chain(assumed).fold(Vector::from_iter(rivals.iter().copied()), |seen, it| seen.join(it));
+    let cuts = points(number).into_iter().filter(|(reset, _)| seen.has(*reset));
+    cuts.map(|(_, cut)| cut.seen()).chain(seen.dots()).collect()
 }
 
 /// Notes what the estates at and under a place have lost, before their rivals and deadlines are deleted.

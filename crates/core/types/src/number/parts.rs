@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::{Actor, Blob, COUNTS, Dot, Part, Unit, Version};
+use itertools::Itertools;
 
 use super::{Amount, OwnStub};
 use crate::payload::{self, Buffer};
@@ -250,6 +251,24 @@ impl<'a> Cut<'a> {
     /// The run's last increment that was seen.
     pub(crate) fn seen(&self) -> Dot {
         Dot { sequence: self.seen_sequence, ..self.run }
+    }
+
+    /// The cuts that it stands for, each with the reset that made it. That is itself, unless it was [carried over](Self::carried_over).
+    pub(super) fn originals(&self) -> Vec<(Dot, u64, Amount)> {
+        let carried = payload::decode::<(u64, u64, Amount, _)>(self.item.version).map(|(.., originals)| originals);
+        carried.unwrap_or_else(|| vec![(self.item.version.dot, self.seen_sequence, self.total.clone())])
+    }
+
+    /// The payload of one cut that stands for all in a part. Unless they are the present write's, it ends with their
+    /// [originals](Self::originals), which only an estate reads.
+    pub(super) fn carried_over(part: &'a Part) -> Option<Blob> {
+        let Self { item, round, seen_sequence, total, .. } = Self::highest(part)?;
+        let cuts = Item::all(std::slice::from_ref(part)).filter_map(Self::decode);
+        let originals = Vec::from_iter(cuts.flat_map(|cut| cut.originals()).unique_by(|(reset, ..)| *reset));
+        Some(match originals.iter().any(|(reset, ..)| reset.is_pending()) {
+            true => item.version.payload.clone(),
+            false => payload::encode(&(round, seen_sequence, total, originals)),
+        })
     }
 
     pub(super) fn highest(part: &'a Part) -> Option<Self> {

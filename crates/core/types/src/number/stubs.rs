@@ -68,6 +68,11 @@ fn listed(unit: &Unit, place: &[u8]) -> Vector {
     stubs(unit, place).flat_map(|stub| stub.witnessed()).collect()
 }
 
+/// Whether a stub may have left off some resets that its writer had seen.
+pub(super) fn is_full(listed: &Vector) -> bool {
+    listed.dots().count() > LISTED_MAX
+}
+
 /// Each actor's last reset that is overtaken.
 pub(super) fn overtaken(unit: &Unit, place: &[u8]) -> Vector {
     let listed = listed(unit, place);
@@ -129,8 +134,6 @@ pub(crate) fn carried_over(unit: &Unit, part: &Part) -> Option<Blob> {
     let item = Item::all(std::slice::from_ref(part)).next();
     match item.and_then(|item| Some((item, OwnStub::decode(&item)?))) {
         Some((item, own)) if !own.last.is_pending() => payload_of_own(unit, item.place, own.last.actor),
-        _ => {
-            super::Cut::highest(part).map(|cut| cut.item.version).or(part.versions.first()).map(|it| it.payload.clone())
-        }
+        _ => super::Cut::carried_over(part).or_else(|| part.versions.first().map(|it| it.payload.clone())),
     }
 }

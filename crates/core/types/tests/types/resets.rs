@@ -150,13 +150,45 @@ fn an_undelete_takes_just_what_a_dark_assignment_had_seen_however_many_have_rese
         iproduct!(TYPES.into_iter().zip(removals), counts, counts, counts)
     {
         let (counts, due) = ([before, between, dark], if between > 0 { "5000" } else { "5300" });
-        assert_eq!(after_undelete(commands, counts, removal, V8), due, "{commands:?} {counts:?}");
-        // These may write earlier resets' cuts again as their own, and a whole list does not mend that either.
-        for mistake in ["DEL k", "EXPIRE k 0"] {
-            let [listed, got] = [V7, V8].map(|protocol| after_undelete(commands, counts, mistake, protocol));
-            assert!(got == due || got == listed, "{commands:?} {counts:?} {mistake}: {got}, and before {listed}");
+        for (mistake, protocol) in iproduct!([removal, "DEL k", "EXPIRE k 0"], [V7, V8]) {
+            assert_eq!(after_undelete(commands, counts, mistake, protocol), due, "{commands:?} {counts:?} {mistake}");
         }
     }
+}
+
+/// What a counter shows that so many cells had reset before, once a faulty script has deleted it at twelve, one after another.
+/// A dark ship has set it to 5000, and has not seen an increment of 300.
+fn after_twelve_deletions(resets_before: u64) -> String {
+    let [mut depot, mut ship, mut other] = cells();
+    reset_in_turn(&mut other, TYPES[0], resets_before);
+    run(&mut other, "INCRBY k #", 20);
+    ship.hear(&other);
+    run(&mut other, "INCRBY k #", 300);
+    depot.hear(&other);
+    let page = pages(&mut backup_of(&depot)).remove(0);
+    ship.clock_ms += 10_000;
+    run(&mut ship, "SET k #", 5000);
+    for _ in 0..12 {
+        depot.actor = Actor(depot.actor.0 + 1000);
+        ["INCR k", "DEL k"].into_iter().for_each(|command| run(&mut depot, command, 0));
+    }
+    assert_eq!(revive(&mut depot, &page), "1");
+    depot.hear(&ship);
+    depot.run("GET k")
+}
+
+#[test]
+fn an_undelete_keeps_what_a_dark_assignment_had_not_seen_however_many_cells_made_the_mistake() {
+    for resets_before in [0, 1, 7] {
+        assert_eq!(after_twelve_deletions(resets_before), "5300", "{resets_before}");
+    }
+}
+
+/// A known bug: see "Stubs" in `journal/cheap-resets.md`.
+#[test]
+#[should_panic(expected = "an increment is missing")]
+fn an_undelete_keeps_it_too_though_many_cells_had_reset_the_number_before() {
+    assert_eq!(after_twelve_deletions(20), "5300", "an increment is missing");
 }
 
 #[derive(Clone, Debug)]
