@@ -103,12 +103,12 @@ impl MemoryDisk {
         }
     }
 
-    /// Gives the flushed store the version that 0.3.0 wrote.
-    pub fn mark_as_of_0_3(&self) {
+    /// Gives the flushed store the version that an earlier release wrote.
+    pub fn mark_as_of(&self, version: u8) {
         let state = &mut *self.state.lock();
         let rows = Arc::make_mut(&mut state.flushed.0[Table::Meta as usize]);
         let row = rows.get_mut(crate::store::meta::ROW_KEY).expect("it has been flushed");
-        *row = [&[3], &row[1..]].concat().into();
+        *row = [&[version], &row[1..]].concat().into();
     }
 
     /// The most that the values of one batch have taken.

@@ -17,7 +17,8 @@ use crate::{Lsn, Refusal, Replica, StorageError, notes};
 /// indexes, version 3 the journals, and versions 4 to 6 notes and parts of keys, so the rows of earlier versions are read as they are.
 /// From 6 on it is the number of a [protocol], and rises only once the upgrade to that is finished.
 const FIRST_VERSION: u8 = 1;
-const FIRST_VERSION_WITH_FLOORS: u8 = 4;
+/// Floors came with version 4. But releases 0.4.0 and 0.5.0 gave none to what an earlier one had been spared.
+const FIRST_VERSION_WITH_ALL_FLOORS: u8 = 6;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 pub(crate) const FOUNDATION_ROW_KEY: &[u8] = b"mf";
@@ -57,7 +58,7 @@ impl Meta {
             return Ok(());
         }
         let mut batch = Batch::default();
-        if found.is_some_and(|found| found < FIRST_VERSION_WITH_FLOORS) {
+        if found.is_some_and(|found| found < FIRST_VERSION_WITH_ALL_FLOORS) {
             batch.set(Table::Meta, &notes::row_key(UNFLOORED), Some(&[]));
         }
         batch.set(Table::Meta, ROW_KEY, Some(&Self::encode(self.version(), self.lsn, &self.knowledge, &self.actors)));
