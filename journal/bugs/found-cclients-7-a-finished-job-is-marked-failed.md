@@ -9,7 +9,7 @@ None was with no fault, or in moves and clean restarts.
 
 **Fix.** ioredis sends an unanswered request again after it has connected again. So its connection closes in place of `BEHIND` for a script that has not run. This was tried only on simulated time, and not with BullMQ.
 
-**What is left.** The script must be its connection's only unanswered request, or a later write would run twice. A worker with a `concurrency` above 1 can so still get the error.
+**What is left.** The script must be its connection's only unanswered request, or a later write would run twice. A worker with a `concurrency` above 1 can so still get the error: `slow_links::a_script_that_finishes_a_job_is_not_refused_though_…` is expected to fail.
 
 **Not done.** The refusal is truthful. A script that has not run could wait longer, as a waiting pop does, but its reply would then pass the bound of P18.
 

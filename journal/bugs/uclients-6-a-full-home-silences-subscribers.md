@@ -17,7 +17,7 @@ does not serve. The asking cell then asks all replicas, and prefers one that tak
 
 **What stays, at the full cell itself.** It is like a replica behind a backlog. Its feed has what it has merged, a default listing gets `BEHIND` once a write that it lacks is overdue, a `STRICT` listing gets `BEHIND`, and its subscribers and cursors get every change once the disk has room.
 `notifications::a_full_homes_own_clients_miss_nothing_once_it_has_room` shows that. Its subscribers cannot listen to another home as they are, since their reads would not wait for what it announces.
-Sending all its requests to the other homes would end the delay, and was not built.
+Sending all its requests to the other homes would end the delay, and was not built. `notifications::a_full_homes_own_subscriber_hears_at_once_…` is expected to fail.
 
 ## uclients-9: a subscriber hears nothing of a key that its cell reads at a field cell
 

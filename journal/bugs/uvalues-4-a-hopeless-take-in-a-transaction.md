@@ -25,7 +25,7 @@ The second read is now made only after a failed errand.
 **A take that was never asked for by itself now gets `BEHIND`.** If the failed errand takes over 0.65 s, there is no time for a second. And if the takes that fit all shares need a dark ship's, the last errand fails too.
 In 0.7.0 the small take was then `SHORT`, which was false. Now a take is `SHORT` only if an errand for no more than its need has failed, or all shares together are less.
 To refuse the whole transaction would fail each repeat in the same way. One errand that brings a part of what it asks for would need a new link message, and was not built.
-`stock::over_a_very_slow_link_a_hopeless_take_does_not_make_a_small_one_short` and `stock::a_take_that_needs_a_dark_ships_share_…` had `SHORT` there before.
+`stock::over_a_very_slow_link_a_hopeless_take_does_not_make_a_small_one_short` and `stock::a_take_that_needs_a_dark_ships_share_…` had `SHORT` there before. `stock::a_take_that_needs_a_dark_ships_share_leaves_a_small_one_the_stock_in_reach` is expected to fail for the refusal that is left.
 
 **Test.** `stock::a_hopeless_take_in_a_transaction_leaves_a_small_one_its_stock` in `cells` fails without the fix.
 

@@ -146,18 +146,32 @@ async fn over_a_very_slow_link_a_hopeless_take_does_not_make_a_small_one_short()
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_take_that_needs_a_dark_ships_share_does_not_make_a_small_one_short() {
-    let cluster = &start(1, 3).await.unwrap();
-    cluster.run("core-1", "STOCK.ADD rice 110").await.unwrap();
-    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-2 10", "100").await.unwrap();
-    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-3 100", "0").await.unwrap();
-    cluster.wait_until_caught_up().await.unwrap();
+/// Takes 5, 50 and 500 in one transaction, while 10 are at another ship and 100 at a dark one.
+async fn take_beside_a_dark_share() -> Result<(Cluster, Reply)> {
+    let cluster = start(1, 3).await?;
+    cluster.run("core-1", "STOCK.ADD rice 110").await?;
+    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-2 10", "100").await?;
+    cluster.wait_for_reply("core-1", "STOCK.GIVE rice field-3 100", "0").await?;
+    cluster.wait_until_caught_up().await?;
     cluster.relay.isolate("field-3", Cut::Reset);
     let order = ["MULTI", "STOCK.TAKE rice 5", "STOCK.TAKE rice 50", "STOCK.TAKE rice 500", "EXEC"].map(Command::from);
-    let replies = cluster.connect("field-1").await.unwrap().pipeline(&order).await.unwrap();
-    assert_eq!(error_codes(&replies[4]), [Some("BEHIND"), Some("BEHIND"), Some("SHORT")]);
+    let mut replies = cluster.connect("field-1").await?.pipeline(&order).await?;
+    Ok((cluster, replies.remove(4)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_take_that_needs_a_dark_ships_share_does_not_make_a_small_one_short() {
+    let (cluster, replies) = take_beside_a_dark_share().await.unwrap();
+    assert_eq!(error_codes(&replies), [Some("BEHIND"), Some("BEHIND"), Some("SHORT")]);
     assert_eq!(cluster.run("field-1", "STOCK.TAKE rice 5").await.unwrap(), "0");
+}
+
+/// A known bug: see `journal/bugs/uvalues-4-a-hopeless-take-in-a-transaction.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the small take is refused")]
+async fn a_take_that_needs_a_dark_ships_share_leaves_a_small_one_the_stock_in_reach() {
+    let (_cluster, replies) = take_beside_a_dark_share().await.unwrap();
+    assert_eq!(error_codes(&replies)[0], None, "the small take is refused");
 }
 
 fn error_codes(replies: &Reply) -> Vec<Option<&str>> {

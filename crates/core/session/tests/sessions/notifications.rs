@@ -393,6 +393,20 @@ fn a_full_homes_own_clients_miss_nothing_once_it_has_room() {
     assert!(next.contains(r#""keys":["k"]"#), "{next}");
 }
 
+/// A known bug: see `journal/bugs/uclients-6-a-full-home-silences-subscribers.md`.
+#[test]
+#[should_panic(expected = "the subscriber has not heard")]
+fn a_full_homes_own_subscriber_hears_at_once_what_the_other_home_takes() {
+    let mut world = World::meshed(2);
+    let [full, sound] = world.homes("k");
+    let listener = world.connect(full);
+    world.run(listener, WATCH);
+    world.fill_disk(full);
+    assert_eq!(world.run_at(sound, "SET k 1"), "OK");
+    world.pass(Duration::from_secs(10));
+    assert!(world.take(listener).contains("__keyspace@0__:k"), "the subscriber has not heard");
+}
+
 #[test]
 fn a_subscriber_hears_a_ship_while_no_home_is_in_reach() {
     let mut world = World::meshed(2);

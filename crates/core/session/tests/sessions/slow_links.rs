@@ -70,9 +70,8 @@ fn a_dependent_job_and_its_parents_end_both_commit_only_if_a_ship_that_holds_the
     }
 }
 
-/// See `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
-#[test]
-fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
+/// A queue's leader, and a script that ends one job and then waits for the next one's keys.
+fn with_a_job_behind_a_slow_link() -> (World, String, String) {
     let mut world = World::meshed(2);
     let home = succession_at(&world.sim.map, Position::of(b"{own}"))[0].to_string();
     assert_eq!(world.run_at(&home, "RPUSH {own}active 16"), "1");
@@ -82,6 +81,13 @@ fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     let script = "local done = redis.call('lrem', KEYS[1], 1, 16) local id = redis.call('rpop', KEYS[2]) \
         if id then redis.call('hgetall', '{own}job:' .. id) end return done";
     let script = format!("EVAL \"{script}\" 2 {{own}}active {{own}}wait");
+    (world, home, script)
+}
+
+/// See `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
+#[test]
+fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
+    let (mut world, home, script) = with_a_job_behind_a_slow_link();
     let [alone, followed, again] = [(); 3].map(|()| world.connect(&home));
     [alone, followed, again].into_iter().for_each(|it| _ = world.run(it, "CLIENT SETINFO LIB-NAME ioredis"));
     world.send(alone, &script);
@@ -92,6 +98,18 @@ fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     assert_eq!(world.receive(followed, 2), "-BEHIND; 1");
     world.hold(FIELD, TaskKind::Ahead, false);
     assert_eq!(world.run(again, &script), "1");
+}
+
+/// A known bug: see the same.
+#[test]
+#[should_panic(expected = "the job is marked as failed")]
+fn a_script_that_finishes_a_job_is_not_refused_though_its_worker_has_another_request_under_way() {
+    let (mut world, home, script) = with_a_job_behind_a_slow_link();
+    let worker = world.connect(&home);
+    world.run(worker, "CLIENT SETINFO LIB-NAME ioredis");
+    world.send(worker, &format!("{script}; INCR count"));
+    world.pass(SECOND * 3);
+    assert!(!world.take(worker).contains("BEHIND"), "the job is marked as failed");
 }
 
 /// A known bug: see `journal/bugs/found-dclients-3-a-ships-hung-disk-has-reads-refused.md`.
