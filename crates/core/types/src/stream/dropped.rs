@@ -39,7 +39,7 @@ impl Dropped {
 }
 
 impl Group<'_> {
-    /// Notes the deliveries that no side has seen, before these rulings remove them.
+    /// Notes the deliveries that no side has seen or that were shelved, before these rulings remove them.
     pub(super) fn note_dropped(&mut self, entry: &mut Entry, rulings: &[Ruling]) {
         if !self.is_changed || !entry.allows(V8) {
             return;
@@ -47,7 +47,9 @@ impl Group<'_> {
         let mut note = Dropped { name: 0, readers: BTreeMap::new(), span: [Id::MAX, Id::MIN] };
         for (id, _) in rulings {
             let unit = entry.stored().unit(&self.pending_name(*id));
-            for foreign in unit.into_iter().flat_map(deliveries).filter(|it| !self.progress.has_seen(it)) {
+            for foreign in
+                unit.into_iter().flat_map(deliveries).filter(|it| !self.progress.has_seen(it) || self.shelf.has(it))
+            {
                 note.widen([*id; 2], [(foreign.dot.actor, foreign.dot.sequence)]);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::protocol::V7;
+use cellmesh_crdt::protocol::{V7, V8};
 use cellmesh_crdt::{Blob, Dot, Key};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use super::layout::{self, Annex, Role};
 use super::pending::{Holder, TIE};
 use super::progress::{Birth, Progress};
 use super::settling::{self, Ruling};
+use super::shelf::Shelf;
 use super::{leftovers, tickets};
 use crate::entry::Entry;
 use crate::expiry::stretches::only;
@@ -54,8 +55,9 @@ pub(crate) struct Group<'a> {
     pub birth: Birth,
     /// That of all sides together.
     pub progress: Progress,
-    /// The entries that only look pending, with their consumers. A side has acknowledged them, or they are [`leftovers`].
+    /// The entries that only look pending, with their consumers. A side has acknowledged them, or they are [`leftovers`] or shelved.
     pub(super) acknowledged: BTreeMap<Id, Blob>,
+    pub(super) shelf: Shelf,
     /// The consumers that may be [`leftovers`]. They last while they have pending entries.
     expired_consumers: BTreeSet<Blob>,
     /// Whether the progress is to be written.
@@ -129,6 +131,7 @@ impl<'a> Group<'a> {
             birth,
             progress,
             acknowledged,
+            shelf: Shelf::default(),
             expired_consumers: BTreeSet::new(),
             is_changed: true,
             may_annex,
@@ -200,6 +203,7 @@ impl<'a> Group<'a> {
         for id in std::mem::take(&mut group.acknowledged).into_keys() {
             group.hide(entry, id);
         }
+        group.shelf.save(entry, name);
         group.save(entry);
         Some(group)
     }
@@ -208,17 +212,23 @@ impl<'a> Group<'a> {
         let birth = layout::read(entry.shown(), &Role::Birth.name(name)).into_iter().reduce(Birth::joined)?;
         let stored = entry.stored();
         let versions = stored.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
-        let mut dropped = Vec::new();
+        let (mut dropped, mut foreign) = (Vec::new(), Vec::new());
         let sides = versions.iter().filter_map(|version| {
             let mut progress: Progress = payload::decode(version)?;
             dropped.extend(progress.dropped.iter().cloned());
             progress.readers.insert(version.dot.actor, version.dot.sequence);
-            Some(progress).filter(|progress| !progress.births.is_disjoint(&birth.names))
+            let counts = !progress.births.is_disjoint(&birth.names);
+            foreign.extend((!counts).then(|| version.clone()));
+            counts.then_some(progress)
         });
         let is_stored = side.is_none();
         let mut sides = sides.chain(side).collect_vec();
         let mut is_settled = is_stored && versions.len() == 1 && sides.len() == 1;
+        let (mut shelf, united) = Shelf::read(stored, name, &birth, &sides);
+        sides.extend(united);
+        is_settled &= !shelf.is_changed;
         let may_annex = stored.allows(V7) || birth.annex.is_used() || sides.iter().any(|side| side.annex.is_used());
+        let may_shelve = stored.allows(V8);
         dropped = dropped.into_iter().sorted().dedup().collect();
         for side in &mut sides {
             if !is_settled {
@@ -234,6 +244,10 @@ impl<'a> Group<'a> {
             }
         }
         let mut rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
+        for version in foreign.iter().filter(|_| may_shelve) {
+            shelf.add(stored, name, version, &sides, &rulings);
+        }
+        shelf.judge(stored, name, &mut rulings);
         let joined =
             |sides: &[Progress]| Progress { dropped: Annex(dropped), ..Progress::joined(stored, &birth, sides) };
         let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| joined(&sides));
@@ -243,19 +257,21 @@ impl<'a> Group<'a> {
             expired_consumers = consumers.iter().map(|it| Blob::new(layout::group_and_rest(it).1)).collect();
             acknowledged = leftovers::judge(entry, name, &mut rulings);
         }
-        Some((
-            Self {
-                name,
-                birth,
-                progress,
-                acknowledged,
-                expired_consumers,
-                is_changed: !is_settled,
-                may_annex,
-                has_noted_pending: false,
-            },
-            rulings,
-        ))
+        let is_changed = !is_settled;
+        let has_noted_pending = false;
+        let mut group = Self {
+            name,
+            birth,
+            progress,
+            acknowledged,
+            shelf,
+            expired_consumers,
+            is_changed,
+            may_annex,
+            has_noted_pending,
+        };
+        Vec::from_iter(group.shelf.hidden()).into_iter().for_each(|id| group.hide(entry, id));
+        Some((group, rulings))
     }
 
     /// Whether it has been given nothing since it was made or set.
@@ -366,6 +382,7 @@ impl<'a> Group<'a> {
             self.progress.readers.retain(|reader, _| live.contains(reader));
         }
         self.note_pending(entry.shown());
+        self.progress.births.extend(self.shelf.labels());
         entry.put(&Role::Progress.name(self.name), ASSIGNMENT, 0, self.encoded_progress());
         self.has_noted_pending = false;
         self.progress.readers.insert(actor, Dot::PENDING);

@@ -20,6 +20,7 @@ pub(crate) mod portable;
 mod progress;
 pub(crate) mod saved;
 mod settling;
+mod shelf;
 mod tickets;
 pub(crate) mod trim;
 pub(crate) mod unborn;

@@ -71,6 +71,9 @@ impl Group<'_> {
 
     /// Returns whether the entry was pending.
     pub fn acknowledge(&self, entry: &mut Entry, id: Id) -> bool {
+        if self.shelf.hides(id) {
+            return false;
+        }
         let name = self.pending_name(id);
         let Some(was_pending) = entry.unit(&name).map(|unit| deliveries(unit).next().is_some()) else { return false };
         removal::remove_unit(entry, &name);
@@ -87,6 +90,7 @@ impl Group<'_> {
 
     /// Gives an entry to a holder, and makes it pending if it is not. The group must then be saved.
     pub fn hand_over(&mut self, entry: &mut Entry, id: Id, delivery: &Delivery) {
+        self.unshelve(entry, id);
         let name = self.pending_name(id);
         let time_ms = entry.hybrid_time_ms();
         match entry.unit(&name).map(Delivery::of) {

@@ -80,7 +80,8 @@ impl Birth {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// The names of the births, rewinds and revivals that it comes from. It counts while one of those births is there.
+    /// The names of the births, rewinds and revivals that it comes from, and the labels of its [shelf](super::shelf).
+    /// It counts while one of those births is there.
     pub(super) births: BTreeSet<u64>,
     /// What the group has *reached*, but for the gaps: it was given that, or has passed over it.
     pub(super) marks: Marks,

@@ -4,6 +4,7 @@ use cellmesh_crdt::Unit;
 use cellmesh_types::delete_expired;
 use cellmesh_types::testing::{Cell, merge_all};
 
+use crate::folding::{Round, STEPS};
 use crate::queues::{read_all, sites};
 
 fn run(cell: &mut Cell, lines: &str) {
@@ -268,5 +269,48 @@ fn an_entry_whose_delivery_a_new_group_has_dropped_is_not_lost_when_a_third_cell
         run(&mut cells[0], "XACK s g 1 2");
         merge_all(&mut cells);
         cells.iter_mut().for_each(|cell| assert_eq!(read_all(cell), ""));
+    }
+}
+
+/// One cell reads two entries and acknowledges the second, while another makes the group anew. That hears of the read and writes.
+fn with_a_shelved_read() -> [Cell; 3] {
+    let mut cells = sites::<3>();
+    run(&mut cells[1], "XGROUP CREATE s g 0 MKSTREAM; XADD s 1 n first; XADD s 2 n second; XADD s 3 n third");
+    merge_all(&mut cells);
+    let [reader, remaker, _] = &mut cells;
+    run(reader, "XREADGROUP GROUP g c STREAMS s >; XACK s g 2");
+    run(remaker, "XGROUP DESTROY s g; XGROUP CREATE s g 0");
+    remaker.hear(reader);
+    assert_eq!(remaker.run("XACK s g 1"), "0");
+    assert!(remaker.run("XPENDING s g").starts_with("[0"));
+    cells
+}
+
+#[test]
+fn a_read_beside_a_new_group_counts_with_its_acknowledgements_once_a_third_cell_keeps_the_old_one() {
+    let mut cells = with_a_shelved_read();
+    run(&mut cells[0], "XACK s g 3");
+    run(&mut cells[2], "XGROUP SETID s g 0");
+    merge_all(&mut cells);
+    for cell in &mut cells {
+        assert_eq!(cell.run("XPENDING s g"), "[1, 1-0, 1-0, [[c, 1]]]");
+        assert_eq!(read_all(cell), "");
+    }
+}
+
+#[test]
+fn a_read_beside_a_new_group_keeps_nothing_from_that_and_is_gone_after_two_rounds() {
+    for rounds in [0, 2] {
+        let mut cells = with_a_shelved_read();
+        merge_all(&mut cells);
+        let shelved = cells[0].units("s");
+        let mut round = Round::default();
+        (0..rounds * STEPS).for_each(|_| round.step(&mut cells));
+        run(&mut cells[0], "XACK s g 9");
+        let left = cells[0].units("s");
+        assert_eq!(shelved.len() - left.len(), rounds);
+        assert_eq!(left.iter().all(|unit| unit.parts.len() == 1), rounds > 0);
+        assert_eq!(cells[0].run("XREADGROUP GROUP g d STREAMS s >").matches("-0").count(), 3);
+        assert_eq!(cells[0].run("XPENDING s g"), "[3, 1-0, 3-0, [[d, 3]]]");
     }
 }
