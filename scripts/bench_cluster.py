@@ -1,7 +1,8 @@
 """Prints a cluster's rate, and the processor time that all its cells together spend on a request.
 
 `commands` times each kind of command, first at every cell's ordinary port and then at the cluster ports. It needs
-valkey-benchmark 9 on the path. `mix` times the relief mix, and checks its answers. Run it with `PYTHONPATH=examples`.
+valkey-benchmark 9 on the path. `mix` times the relief mix, and checks its answers. `lone` times one client's `SET NX`
+beside its `SET`, at each cell. Run it with `PYTHONPATH=examples`.
 """
 
 import argparse
@@ -9,6 +10,8 @@ import datetime
 import json
 import os
 import re
+import socket
+import statistics
 import subprocess
 import time
 from pathlib import Path
@@ -76,7 +79,7 @@ def time_command(cluster: LocalCluster, options: argparse.Namespace, name: str, 
 
 def commands(cluster: LocalCluster, options: argparse.Namespace) -> None:
     print("| thousands a second, µs for each | ordinary ports | cluster ports |")
-    for name in COMMANDS:
+    for name in filter(re.compile(options.only).search, COMMANDS):
         ordinary, direct = (time_command(cluster, options, name, is_direct) for is_direct in (False, True))
         print(f"| {name} | {ordinary} | {direct} |", flush=True)
 
@@ -87,6 +90,7 @@ def mix(cluster: LocalCluster, options: argparse.Namespace) -> None:
     addresses = ",".join(f"127.0.0.1:{port}" for port in cluster.ports.values())
     line = f"bench --tests mix --json --address {addresses} --duration {options.seconds}s"
     line += f" --start-at {start:%Y-%m-%dT%H:%M:%S.%f}" + (f" --rate {options.rate}" if options.rate else "")
+    line += " --cluster" * options.cluster
     command = pinned(CPUS[options.cores :] or CPUS, PROGRAM, *line.split())
     with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
         time.sleep(max(0, start.timestamp() - time.time()))
@@ -101,8 +105,29 @@ def mix(cluster: LocalCluster, options: argparse.Namespace) -> None:
     )
 
 
+def median_wait_ms(port: int, command: str, seconds: float) -> float:
+    """Each request has a new key, in place of #."""
+    waits, end = [], time.monotonic() + seconds
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        while (began := time.monotonic()) < end:
+            connection.sendall(command.replace("#", str(time.time_ns())).encode() + b"\r\n")
+            if (reply := connection.recv(1024)) != b"+OK\r\n":
+                raise SystemExit(f"{command}: {reply!r}")
+            waits.append(time.monotonic() - began)
+    return statistics.median(waits) * 1000
+
+
+def lone(cluster: LocalCluster, options: argparse.Namespace) -> None:
+    first = next(iter(cluster.ports.values()))
+    leader = redis.RedisCluster("127.0.0.1", first).get_node_from_key("{t}")
+    for cell, port in cluster.ports.items():
+        plain, decided = (median_wait_ms(port, f"SET {{t}}# v {option}", options.seconds) for option in ("", "NX"))
+        role = " (the leader)" if leader and leader.port == port + CLUSTER_PORT_OFFSET else ""
+        print(f"{cell}{role}: SET {plain:.2f} ms, SET NX {decided:.2f} ms", flush=True)
+
+
 def main() -> None:
-    cases = {case.__name__: case for case in (commands, mix)}
+    cases = {case.__name__: case for case in (commands, mix, lone)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("--cells", type=int, default=6)
@@ -112,6 +137,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=10, help="of each load")
     parser.add_argument("--depth", type=int, default=16, help="of the pipelines in `commands`")
     parser.add_argument("--rate", type=int, help="requests a second in `mix` [default: as fast as answered]")
+    # It is off because most clients use the ordinary port. See journal/loads-that-are-no-limit.md.
+    parser.add_argument("--cluster", action="store_true", help="send `mix` to the cluster ports")
+    parser.add_argument("--only", default="", metavar="REGEX", help="only the `commands` that match")
     options = parser.parse_args()
     names, launcher = [f"c{number}" for number in range(options.cells)], pinned(CPUS[: options.cores])
     serve = ["--threads", options.threads]

@@ -244,7 +244,7 @@ async fn bench_checks_its_answers() -> Result<()> {
     let addresses = format!("{},{}", cluster.address("core-1")?, cluster.address("core-2")?);
     let tests = "set,get,incr,hset,sadd,zadd,json-set,json-get,mix";
     let bench = format!("bench --address {addresses} --tests {tests} --duration 200ms --connections 4 --keys 50");
-    for pace in ["--pipeline 4", "--rate 500"] {
+    for pace in ["--pipeline 4", "--rate 500", "--pipeline 4 --cluster"] {
         let report = report(&format!("{bench} {pace}"), "").await?;
         assert!(report["passed"] == true && report["tests"][8]["latency"]["count"].as_u64() > Some(0), "{report:#}");
         assert_eq!(report["tests"][8]["refusals"]["count"], 0, "{report:#}");

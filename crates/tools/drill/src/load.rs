@@ -53,6 +53,8 @@ pub struct Tally {
     /// Reads that lacked a write from before the links came back, which is legal at first, and when the last of them was sent.
     pub reads_behind: u64,
     pub last_behind_ns: u64,
+    /// Requests that got `MOVED`. They have not run, and count nowhere else.
+    pub redirected: u64,
     /// Requests answered with `BEHIND`, `UNCERTAIN` and the like, where that is allowed.
     pub refusals: Findings,
     /// The same where it is not, and any other error. These fail a run, as wrong answers do.
@@ -78,6 +80,7 @@ impl Tally {
         self.reads_checked += other.reads_checked;
         self.reads_behind += other.reads_behind;
         self.last_behind_ns = self.last_behind_ns.max(other.last_behind_ns);
+        self.redirected += other.redirected;
         self.refusals.absorb(other.refusals);
         self.forbidden_refusals.absorb(other.forbidden_refusals);
         self.wrong.absorb(other.wrong);
@@ -93,7 +96,7 @@ pub enum Routing {
     Pool(usize),
     /// The same, but only for keys that field cells hold. The other reads are pipelined with the writes.
     FieldPool(usize),
-    /// There is a connection to each core cell, and a request goes to its key's home, as from a cluster client.
+    /// The connections go to each leader in turn, and a request to one of its key's leader, as from a cluster client.
     Homes(Arc<Homes>),
 }
 
@@ -225,7 +228,11 @@ impl Load {
             let least_busy = pool.iter_mut().min_by_key(|session| Arc::strong_count(&session.in_session));
             let session = match (least_busy, &self.routing) {
                 (Some(session), _) => session,
-                (None, Routing::Homes(homes)) => &mut others[homes.of(operation.key)],
+                (None, Routing::Homes(homes)) => {
+                    let (leaders, key) = (homes.addresses.len(), operation.key);
+                    let round = hasher.hash_one(key) as usize % (others.len() / leaders);
+                    &mut others[round * leaders + homes.of(&key.to_string())]
+                }
                 (None, _) => &mut others[hasher.hash_one(operation.key) as usize % others.len()],
             };
             session.requests.push(&command);
@@ -245,6 +252,16 @@ impl Load {
         while let Some(request) = pending.recv().await {
             let reply = timeout(PATIENCE, replies.next()).await;
             let reply = reply.with_context(|| format!("no reply to {:?}", request.operation.command()))??;
+            if let Routing::Homes(homes) = &self.routing
+                && homes.follow(&reply).await?
+            {
+                request
+                    .operation
+                    .effect
+                    .inspect(|_| self.oracle.note_answer(request.operation.key, request.moment, false));
+                tally.lock().redirected += 1;
+                continue;
+            }
             let tally = &mut *tally.lock();
             let (latencies, watched) = match request.operation.effect {
                 Some(_) => (&mut tally.writes, &mut tally.watched_writes),
@@ -276,7 +293,9 @@ impl Load {
             self.oracle.note_answer(operation.key, moment, !reply.is_error() && !found_nothing);
         }
         let moment = Moment { answered_ns: self.oracle.now_ns(), ..moment };
-        let read = if self.routing.is_pooled(operation) { Reader::Pool(moment) } else { Reader::Session(moment) };
+        let is_apart =
+            self.routing.is_pooled(operation) || matches!(&self.routing, Routing::Homes(it) if it.has_changed());
+        let read = if is_apart { Reader::Pool(moment) } else { Reader::Session(moment) };
         let is_cheap_to_check =
             || self.oracle.can_judge(operation.key) && self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
         let may_be_behind = operation.effect.is_none() && self.oracle.return_ns().is_some();

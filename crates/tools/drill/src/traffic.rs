@@ -127,7 +127,8 @@ impl Running {
         self.tallies.push((load.cell, Arc::clone(&tally)));
         self.tasks.spawn(async move {
             let servers: Vec<_> = match &load.routing {
-                Routing::Homes(_) => cells.cores().collect(),
+                // Their usual ports forward a key that has moved away.
+                Routing::Homes(homes) => homes.among(&cells)?,
                 routing => vec![load.cell; routing.pool_size() + SESSIONS_PER_CELL],
             };
             let connect = async |cell| match load.must_be_fresh {

@@ -2,8 +2,10 @@
 
 mod relief;
 mod single;
+mod threads;
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -15,6 +17,7 @@ use humantime::{parse_duration, parse_rfc3339_weak};
 use serde::Serialize;
 
 use self::single::Single;
+use crate::homes::Homes;
 use crate::{Latencies, Percentiles};
 
 /// What to measure, and where.
@@ -23,6 +26,11 @@ pub struct Options {
     /// The servers to load; connections are spread over them
     #[arg(long, default_value = "127.0.0.1:7379", value_delimiter = ',')]
     pub address: Vec<String>,
+    // It gains the rate of cluster clients, of which no request is forwarded. It is off because most clients use the ordinary
+    // port; turn it on if yours are in cluster mode. See journal/loads-that-are-no-limit.md.
+    /// Send each request to the cluster port of its key's leader. The keys are still read back at every address
+    #[arg(long, conflicts_with = "first_field")]
+    pub cluster: bool,
     /// Their password
     #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
     pub password: Option<String>,
@@ -32,7 +40,7 @@ pub struct Options {
     /// How long each test runs
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub duration: Duration,
-    /// Connections, over all servers
+    /// Connections, over all servers. With --cluster, single commands have this many to each leader
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
     pub connections: u32,
     /// Single commands that a connection sends before it reads their replies
@@ -105,6 +113,8 @@ struct Measured {
     latency: Percentiles,
     /// From these, the percentiles of several runs together follow.
     latency_counts: Vec<(f64, u64)>,
+    /// Requests of the mix that got `MOVED`. They do not count among the requests.
+    redirected: u64,
     /// Errors that the manual allows, such as `BEHIND` under overload. They count among the requests.
     refusals: Findings,
     wrong_answers: Findings,
@@ -114,7 +124,8 @@ impl Measured {
     fn new(test: Test, latencies: &Latencies, elapsed: Duration, wrong_answers: Findings) -> Self {
         let (latency, latency_counts) = (latencies.percentiles(), latencies.counts());
         let requests_per_second = latency.count as f64 / elapsed.as_secs_f64();
-        Self { test, requests_per_second, latency, latency_counts, refusals: Findings::default(), wrong_answers }
+        let (redirected, refusals) = (0, Findings::default());
+        Self { test, requests_per_second, latency, latency_counts, redirected, refusals, wrong_answers }
     }
 }
 
@@ -122,9 +133,10 @@ impl Measured {
 pub async fn run(options: Options) -> Result<Report> {
     let mut tests = Vec::new();
     for &test in &options.tests {
+        let homes = if options.cluster { Some(Arc::new(Homes::ask(options.connect(0).await?).await?)) } else { None };
         tests.push(match test {
-            Test::Mix => relief::run(&options).await?,
-            _ => Single::new(test, &options)?.run().await?,
+            Test::Mix => relief::run(&options, homes).await?,
+            _ => Single::new(test, &options, homes)?.run().await?,
         });
     }
     Ok(Report { passed: tests.iter().all(|test| test.wrong_answers.count + test.refusals.count == 0), tests })
@@ -135,6 +147,12 @@ impl Options {
         Client::connect(&self.address[server % self.address.len()], self.password.as_deref()).await
     }
 
+    /// Connects to each leader, and that so many times over.
+    async fn connect_leaders(&self, homes: &Homes, times: usize) -> Result<Vec<Client>> {
+        let addresses = std::iter::repeat_n(&homes.addresses, times).flatten();
+        try_join_all(addresses.map(|address| Client::connect(address, self.password.as_deref()))).await
+    }
+
     async fn connect_all(&self, servers: impl Iterator<Item = usize>) -> Result<Vec<Client>> {
         try_join_all(servers.map(|server| self.connect(server))).await
     }
@@ -142,13 +160,15 @@ impl Options {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let line = |Measured { test, requests_per_second, latency, refusals, wrong_answers, .. }: &Measured| {
-            let name = format!("{test:?}");
-            let refusals = if refusals.count > 0 { format!("\nrefusals: {refusals}") } else { String::new() };
-            format!(
-                "{name:<8} {requests_per_second:>9.0} a second, {latency}; wrong answers: {wrong_answers}{refusals}"
-            )
-        };
+        let line =
+            |Measured { test, requests_per_second, latency, redirected, refusals, wrong_answers, .. }: &Measured| {
+                let name = format!("{test:?}");
+                let refusals = if refusals.count > 0 { format!("\nrefusals: {refusals}") } else { String::new() };
+                let redirected = if *redirected > 0 { format!("\nredirected: {redirected}") } else { String::new() };
+                format!(
+                    "{name:<8} {requests_per_second:>9.0} a second, {latency}; wrong answers: {wrong_answers}{refusals}{redirected}"
+                )
+            };
         write!(formatter, "{}", self.tests.iter().map(line).collect::<Vec<_>>().join("\n"))
     }
 }

@@ -5,65 +5,98 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Findings, PATIENCE, wait_for};
+use cellmesh_harness::{Client, Findings, PATIENCE, wait_for};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::threads::{self, Driver, core_count};
 use super::{Measured, Options, Test};
-use crate::load::{Load, Tally};
+use crate::homes::Homes;
+use crate::load::{Load, Routing, Tally};
 use crate::mix::{BATCH_KEYS, Key, Mix, Operation, READS_PER_WRITE, Recipe, Tag, read_keys};
 use crate::oracle::{Moment, Oracle, Reader};
 
-/// One task makes all the requests of a writer, so each core cell gets several writers.
-const WRITERS_PER_CORE_CELL: usize = 4;
+/// One task makes all the requests of a writer, so there is one for each core, and several for each core cell.
+const WRITERS_PER_CORE_CELL_MIN: usize = 4;
 const PRELOAD_PATIENCE: Duration = Duration::from_secs(600);
 /// How many batches of keys are checked at once.
 const CHECKS_AT_ONCE: usize = 16;
 
-pub async fn run(options: &Options) -> Result<Measured> {
+/// One task, with its own keys to make and its own connections.
+struct Writer {
+    options: Options,
+    load: Load,
+    mix: Mix,
+    /// How many there are in all.
+    count: usize,
+}
+
+impl Driver for Writer {
+    type Connections = Vec<Client>;
+    type Outcome = Tally;
+
+    async fn connect(&self) -> Result<Vec<Client>> {
+        let (options, connections) = (&self.options, (self.options.connections as usize).div_ceil(self.count));
+        match &self.load.routing {
+            Routing::Homes(homes) => options.connect_leaders(homes, connections.div_ceil(homes.addresses.len())).await,
+            _ => options.connect_all(iter::repeat_n(self.load.cell.into(), connections)).await,
+        }
+    }
+
+    async fn drive(self, clients: Vec<Client>, start: Instant) -> Result<Tally> {
+        let Self { options, load, mut mix, count } = self;
+        let (end, rate) = (start + options.duration, options.rate.map(|rate| f64::from(rate) / count as f64));
+        let requests = iter::from_fn(|| (Instant::now() < end).then(|| mix.next(READS_PER_WRITE).with_command()));
+        load.run(clients, requests, rate).await
+    }
+}
+
+impl Writer {
+    async fn preload(mut self) -> Result<(Self, Tally)> {
+        let (clients, mut bytes_left) = (self.connect().await?, self.options.preload.as_u64() as usize / self.count);
+        let writes = iter::from_fn(|| {
+            let (operation, command) = (bytes_left > 0).then(|| self.mix.next(0).with_command())?;
+            bytes_left = bytes_left.saturating_sub(command.size_bytes());
+            Some((operation, command))
+        });
+        let tally = self.load.run(clients, writes, None).await?;
+        Ok((self, tally))
+    }
+}
+
+pub async fn run(options: &Options, homes: Option<Arc<Homes>>) -> Result<Measured> {
     let run = rand::random_range(1..=u32::MAX);
     let recipe = Recipe::new(options.keys.into(), run, rand::random());
     let (oracle, server_count) = (Arc::new(Oracle::default()), options.address.len());
-    let writer_count = server_count * if options.first_field.is_some() { 1 } else { WRITERS_PER_CORE_CELL };
-    let load = |writer: usize| {
-        let name = &options.address[writer % server_count];
-        Load::new(Arc::clone(&oracle), writer as u16, name, options.first_field.is_some())
+    let count = match options.first_field {
+        Some(_) => server_count,
+        None => server_count * core_count()?.div_ceil(server_count).max(WRITERS_PER_CORE_CELL_MIN),
     };
-    let connect =
-        |writer| options.connect_all(iter::repeat_n(writer, (options.connections as usize).div_ceil(writer_count)));
+    let writer = |index: usize| {
+        let (server, routing) = (index % server_count, homes.clone().map_or(Routing::Sessions, Routing::Homes));
+        let load =
+            Load::new(Arc::clone(&oracle), index as u16, &options.address[server], options.first_field.is_some());
+        let mix = Mix::new(recipe, index as u16, field_at(options, server));
+        Writer { options: options.clone(), load: Load { routing, ..load }, mix, count }
+    };
 
     let mut total = Tally::default();
     let tags = (0..server_count).flat_map(|server| tags_at(options, server).into_iter().map(move |tag| (server, tag)));
     for (server, tag) in tags.unique_by(|(_, tag)| *tag).collect_vec() {
-        let writes = recipe.seed_writes(tag).map(Operation::with_command);
-        total.absorb(load(server).run(connect(server).await?, writes, None).await?);
+        let (writer, writes) = (writer(server), recipe.seed_writes(tag).map(Operation::with_command));
+        total.absorb(writer.load.run(writer.connect().await?, writes, None).await?);
     }
     let missing = check_everything(options, &oracle).await?;
     ensure!(missing.count == 0, "the first data did not arrive: {missing}");
     oracle.note_settled();
 
-    let mut preloads = JoinSet::new();
-    for writer in 0..writer_count {
-        let (load, clients) = (load(writer), connect(writer).await?);
-        let mut mix = Mix::new(recipe, writer as u16, field_at(options, writer % server_count));
-        let mut bytes_left = options.preload.as_u64() as usize / writer_count;
-        preloads.spawn(async move {
-            let writes = iter::from_fn(|| {
-                let (operation, command) = (bytes_left > 0).then(|| mix.next(0).with_command())?;
-                bytes_left = bytes_left.saturating_sub(command.size_bytes());
-                Some((operation, command))
-            });
-            let tally = load.run(clients, writes, None).await?;
-            anyhow::Ok((load, mix, tally))
-        });
-    }
-    let mut ready = Vec::new();
-    for preload in preloads.join_all().await {
-        let (load, mix, tally) = preload?;
+    let mut writers = Vec::new();
+    for preload in (0..count).map(|index| writer(index).preload()).collect::<JoinSet<_>>().join_all().await {
+        let (writer, tally) = preload?;
         total.absorb(tally);
-        ready.push((connect(load.cell.into()).await?, load, mix));
+        writers.push(writer);
     }
 
     if server_count > 1 && options.preload.as_u64() > 0 {
@@ -72,25 +105,16 @@ pub async fn run(options: &Options) -> Result<Measured> {
     if let Some(start_at) = options.start_at {
         sleep(start_at.duration_since(SystemTime::now()).context("--start-at passed while the data was loaded")?).await;
     }
-    let start = Instant::now();
-    let (end, rate) = (start + options.duration, options.rate.map(|rate| f64::from(rate) / writer_count as f64));
-    let writers: JoinSet<_> = (ready.into_iter())
-        .map(|(clients, load, mut mix)| async move {
-            let requests = iter::from_fn(|| (Instant::now() < end).then(|| mix.next(READS_PER_WRITE).with_command()));
-            load.run(clients, requests, rate).await
-        })
-        .collect();
+    let (tallies, elapsed) = threads::run(writers).await?;
     let mut measured = Tally::default();
-    for tally in writers.join_all().await {
-        measured.absorb(tally?);
-    }
-    let elapsed = start.elapsed();
+    tallies.into_iter().for_each(|tally| measured.absorb(tally));
     measured.reads.absorb(&measured.writes);
     let latencies = measured.reads.clone();
     total.absorb(measured);
     total.wrong.absorb(check_everything(options, &oracle).await?);
     total.refusals.absorb(total.forbidden_refusals);
-    Ok(Measured { refusals: total.refusals, ..Measured::new(Test::Mix, &latencies, elapsed, total.wrong) })
+    let Tally { redirected, refusals, wrong, .. } = total;
+    Ok(Measured { redirected, refusals, ..Measured::new(Test::Mix, &latencies, elapsed, wrong) })
 }
 
 /// Cells take a preload from their clients faster than from each other, and that backlog is not what is measured.

@@ -1,8 +1,7 @@
 //! One command over and over. Each reply is checked, and afterwards each key against the writes that it was sent.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,13 +12,12 @@ use rand::RngExt;
 use rand::distr::Alphanumeric;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
-use tokio::runtime::Builder;
-use tokio::sync::{Barrier, oneshot};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::threads::{self, Driver};
 use super::{Measured, Options, Test};
 use crate::Latencies;
+use crate::homes::Homes;
 use crate::mix::{BATCH_KEYS, Key, Model, Tag, document};
 
 /// Values are cut from a pool of text at this many different places.
@@ -33,6 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Single {
     test: Test,
     options: Options,
+    homes: Option<Arc<Homes>>,
     prefix: String,
     ranks: Zipf<f64>,
     pool: Vec<u8>,
@@ -41,28 +40,37 @@ pub struct Single {
     write_counts: Vec<AtomicU32>,
 }
 
-/// When the threads begin to send.
-struct Start {
-    connected: Barrier,
-    at: OnceLock<Instant>,
+/// One of the `count` clients. It has a connection to one server, or else to each leader.
+struct Sender {
+    single: Arc<Single>,
+    index: usize,
+    count: usize,
 }
 
-/// Threads that share a runtime wait for sockets one at a time and keep waking each other, which would limit the rate
-/// before a large server does.
-async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    let (done, outcome) = oneshot::channel();
-    let run = || Builder::new_current_thread().enable_all().build()?.block_on(work);
-    thread::Builder::new().spawn(|| drop(done.send(run())))?;
-    outcome.await?
+impl Driver for Sender {
+    type Connections = Vec<Client>;
+    type Outcome = (Latencies, Findings);
+
+    async fn connect(&self) -> Result<Vec<Client>> {
+        match &self.single.homes {
+            Some(homes) => self.single.options.connect_leaders(homes, 1).await,
+            None => Ok(vec![self.single.options.connect(self.index).await?]),
+        }
+    }
+
+    async fn drive(self, mut clients: Vec<Client>, start: Instant) -> Result<Self::Outcome> {
+        self.single.drive(&mut clients, (self.index as u64..).step_by(self.count), start).await
+    }
 }
 
 impl Single {
-    pub fn new(test: Test, options: &Options) -> Result<Arc<Self>> {
+    pub fn new(test: Test, options: &Options, homes: Option<Arc<Homes>>) -> Result<Arc<Self>> {
         let document = |number| document::text(Key { tag: Tag::Stock, run: 0, model: Model::Document, number }, 0);
         let pool_bytes = POOL_PLACES + options.value_size.as_u64() as usize;
         Ok(Arc::new(Self {
             test,
             options: options.clone(),
+            homes,
             prefix: format!("bench:{:08x}:", rand::random::<u32>()),
             ranks: Zipf::new(options.keys.into(), options.skew).context("--skew is no zipf exponent")?,
             pool: rand::rng().sample_iter(Alphanumeric).take(pool_bytes).collect(),
@@ -81,16 +89,11 @@ impl Single {
             let missing = self.read_back().await?;
             ensure!(missing.count == 0, "the values to read did not arrive: {missing}");
         }
-        let thread_count = thread::available_parallelism()?.get().min(self.options.connections as usize);
-        let start = Arc::new(Start { connected: Barrier::new(thread_count), at: OnceLock::new() });
-        let shares = (0..thread_count).map(|first| {
-            let indexes = (first..self.options.connections as usize).step_by(thread_count).collect();
-            on_own_thread(Arc::clone(&self).drive_all(indexes, Arc::clone(&start)))
-        });
-        let results = try_join_all(shares).await?;
-        let elapsed = start.at.get().context("no connection was made")?.elapsed();
+        let count = self.options.connections as usize;
+        let senders = (0..count).map(|index| Sender { single: Arc::clone(&self), index, count });
+        let (outcomes, elapsed) = threads::run(senders.collect()).await?;
         let (mut latencies, mut wrong) = (Latencies::default(), Findings::default());
-        for (own_latencies, own_wrong) in results.into_iter().flatten() {
+        for (own_latencies, own_wrong) in outcomes {
             latencies.absorb(&own_latencies);
             wrong.absorb(own_wrong);
         }
@@ -100,22 +103,16 @@ impl Single {
         Ok(Measured::new(self.test, &latencies, elapsed, wrong))
     }
 
-    /// Drives the connections with these indexes, once every thread has made its own.
-    async fn drive_all(self: Arc<Self>, indexes: Vec<usize>, start: Arc<Start>) -> Result<Vec<(Latencies, Findings)>> {
-        let clients = self.options.connect_all(indexes.iter().copied()).await?;
-        start.connected.wait().await;
-        let start = *start.at.get_or_init(Instant::now);
-        let drives =
-            indexes.into_iter().zip(clients).map(|(index, client)| Arc::clone(&self).drive(client, index, start));
-        drives.collect::<JoinSet<_>>().join_all().await.into_iter().collect()
-    }
-
-    async fn drive(self: Arc<Self>, mut client: Client, index: usize, start: Instant) -> Result<(Latencies, Findings)> {
+    /// The clients take turns on one schedule.
+    async fn drive(
+        &self,
+        clients: &mut [Client],
+        turns: impl Iterator<Item = u64>,
+        start: Instant,
+    ) -> Result<(Latencies, Findings)> {
         let (mut latencies, mut wrong) = (Latencies::default(), Findings::default());
         let mut random: SmallRng = rand::make_rng();
         let end = start + self.options.duration;
-        // The connections take turns on one schedule.
-        let turns = (index as u64..).step_by(self.options.connections as usize);
         let due_at = |rate: u32, turn: u64| start + Duration::from_secs_f64(turn as f64 / f64::from(rate));
         let mut schedule = self.options.rate.map(|rate| turns.map(move |turn| due_at(rate, turn)).peekable());
         loop {
@@ -133,7 +130,11 @@ impl Single {
             };
             let keys = due_times.iter().map(|_| random.sample(self.ranks) as usize - 1).collect_vec();
             let request = |key: &usize| if self.is_read() { self.read(*key) } else { self.write(*key) };
-            let replies = client.pipeline(&keys.iter().map(request).collect_vec()).await?;
+            let requests = keys.iter().map(request).collect_vec();
+            let replies = match &self.homes {
+                Some(homes) => self.ask_leaders(homes, clients, &keys, requests).await?,
+                None => clients[0].pipeline(&requests).await?,
+            };
             let now = Instant::now();
             for (key, due, reply) in itertools::izip!(keys, due_times, replies) {
                 latencies.record(now - due);
@@ -143,6 +144,34 @@ impl Single {
             }
         }
         Ok((latencies, wrong))
+    }
+
+    /// Splits a pipeline among its keys' leaders, as a cluster library does, and sends again what gets `MOVED`.
+    async fn ask_leaders(
+        &self,
+        homes: &Homes,
+        clients: &mut [Client],
+        keys: &[usize],
+        requests: Vec<Command>,
+    ) -> Result<Vec<Reply>> {
+        let (mut replies, mut unanswered) = (vec![None; keys.len()], (0..keys.len()).collect_vec());
+        let deadline = Instant::now() + PATIENCE;
+        while !unanswered.is_empty() {
+            ensure!(Instant::now() < deadline, "the leaders redirect to each other");
+            let parts = unanswered.drain(..).into_group_map_by(|place| homes.of(&self.name(keys[*place])));
+            let asked = clients.iter_mut().enumerate().filter_map(|(leader, client)| {
+                let places = parts.get(&leader)?;
+                let part = places.iter().map(|place| requests[*place].clone()).collect_vec();
+                Some(async move { anyhow::Ok(places.iter().zip(client.pipeline(&part).await?)) })
+            });
+            for (place, reply) in try_join_all(asked).await?.into_iter().flatten() {
+                match homes.follow(&reply).await? {
+                    true => unanswered.push(*place),
+                    false => replies[*place] = Some(reply),
+                }
+            }
+        }
+        Ok(replies.into_iter().flatten().collect())
     }
 
     /// Reads each written key at each server, allowing time for writes to spread.
@@ -173,8 +202,12 @@ impl Single {
         matches!(self.test, Test::Get | Test::JsonGet)
     }
 
+    fn name(&self, key: usize) -> String {
+        [self.prefix.as_str(), itoa::Buffer::new().format(key)].concat()
+    }
+
     fn command(&self, name: &str, key: usize) -> Command {
-        Command::default().with(name).with([self.prefix.as_str(), itoa::Buffer::new().format(key)].concat())
+        Command::default().with(name).with(self.name(key))
     }
 
     fn write(&self, key: usize) -> Command {

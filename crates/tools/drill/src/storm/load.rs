@@ -55,7 +55,7 @@ impl Host {
                 (None, _) => {
                     let writers = usize::from(layout.core - u16::from(demand.spares.is_some())) * part.clients.len();
                     let routing = match demand.is_direct {
-                        true => Routing::Homes(Arc::new(Homes::ask(&self.cells, cell).await?)),
+                        true => Routing::Homes(Arc::new(Homes::ask(self.cells.connect(cell).await?).await?)),
                         false => clients.load.routing.clone(),
                     };
                     running.foreground(
