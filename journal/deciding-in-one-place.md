@@ -41,6 +41,24 @@ Sync makes a decision's copy in calm times. After 0.1 s the leader sends the key
 | Go on without a copy after a wait | The leader's crash would undo a confirmed decision. |
 | **An excerpt of history, or else the key's state** | Chosen. It cuts the receiver's knowledge around the key until the backlog has passed, so a home takes no new key beyond 16,384 stretches. |
 
+## Waking a decision
+
+A lone `SET NX` took 4 to 5.4 ms where a `SET` took 0.7. Its waiter looked every millisecond: first to find it synced, which only then hurried the links, and again to find it confirmed.
+And the replication thread rested at least 0.5 ms between any two turns, of which a decision needs one at the leader and two at the second home.
+
+Now the sync wakes it, it hurries the links once, and any core cell's answer on a link or to a bid wakes it again. Timers remain for a copy that is late, and for a counter's stragglers.
+The thread's rest is a budget, a quarter of a processor as before, with 1 ms in hand.
+
+| ms, four depots on four processors, `quick` builds, two runs | `SET` | `SET NX` before | after |
+| --- | --- | --- | --- |
+| the leader | 0.7 to 0.9 | 4.0, 4.1 | 2.6, 2.7 |
+| the other three | 0.7 to 1.1 | 4.3 to 5.4 | 3.0 to 3.4 |
+
+The two changes were not timed apart here. In an earlier trial the waking gave 2.5 to 1.8 ms at the leader, and having no rest 1.7, and at the third home 4.3, 3.4 and 2.8.
+What is left is two commits in a row, and eight hand-overs between threads.
+
+Hurrying only once nearly broke one case. Work that writes nothing may show writes that are later in the log than its own place, so it hurries the links until those are synced too.
+
 ## Several leases
 
 Work over several tags takes all its leases to one home, and so does work that cannot use the first. Two homes may then each hold what the other needs.

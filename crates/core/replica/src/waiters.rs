@@ -14,6 +14,7 @@ pub(crate) struct Waiters {
     room: Line,
     knowledge: Line,
     log: Line,
+    copies: Line,
 }
 
 /// Wakers in the order in which they came, each once.
@@ -59,6 +60,16 @@ impl Replica {
     /// Wakes this when more knowledge is published. Call it before the look that finds the knowledge short.
     pub fn wake_when_published(&self, waker: &Waker) {
         self.health.waiters.knowledge.join(waker);
+    }
+
+    /// Wakes this when another cell may have confirmed more of this one's writes. Call it before the look that finds too few.
+    pub fn wake_when_confirmed(&self, waker: &Waker) {
+        self.health.waiters.copies.join(waker);
+    }
+
+    /// Says that a core cell's answer has come, which may confirm writes.
+    pub fn note_confirmation(&self) {
+        self.health.waiters.copies.wake();
     }
 
     /// Wakes this when more of the log is synced or the disk fails, and at once if it is synced up to here.

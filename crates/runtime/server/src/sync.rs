@@ -249,6 +249,9 @@ impl Handler for Syncer {
         let Some(connection) = self.0.connection(socket) else { return };
         match connection.link.handle_message(&message) {
             Ok(half) => {
+                if half == Half::Send && socket.peer_tier() == Tier::Core {
+                    self.0.storage.replica().note_confirmation();
+                }
                 let turn = match connection.link.urgency(half, self.0.storage.replica()) {
                     Urgency::None => None,
                     Urgency::Low => Some(Turn::Beat),

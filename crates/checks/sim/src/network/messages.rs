@@ -114,6 +114,7 @@ impl World {
             SimLane::SyncControl | SimLane::SyncBulk => {
                 *self.network.carried.entry((peer, cell)).or_default() += bytes.len();
                 let half = end.link.handle_message(&bytes);
+                matches!(half, Ok(cellmesh_sync::Half::Send)).then(|| process.replica.note_confirmation());
                 Task::of(
                     half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}")),
                     peer,

@@ -81,7 +81,7 @@ impl Session {
     #[inline]
     pub(super) fn deliver_all(&mut self, outcomes: Vec<(Ticket, Outcome)>, waker: &Waker, now: Now) {
         self.deciding.is_opening = false;
-        for ((ticket, mut outcome), verdict) in self.deciding.unconfirmed.take_due(&self.service.executor, now) {
+        for ((ticket, mut outcome), verdict) in self.deciding.unconfirmed.take_due(&self.service.executor, waker, now) {
             match (&mut outcome, verdict) {
                 (Outcome::Done { lsn, .. }, Ok(confirmed_at)) => *lsn = confirmed_at.max(*lsn),
                 (Outcome::Done { reply, .. }, Err(error)) => *reply = error,

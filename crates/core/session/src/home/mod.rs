@@ -199,7 +199,7 @@ impl Home {
             Poll::Pending => true,
         });
         let led_at = self.led.poll(&mut batches, waker, now);
-        for ((number, session, keys, ran), verdict) in self.unconfirmed.take_due(executor, now) {
+        for ((number, session, keys, ran), verdict) in self.unconfirmed.take_due(executor, waker, now) {
             let batch = self.outbox.batch_for(&mut batches, session, None);
             let ran = match verdict {
                 Ok(lsn) => Ran { lsn: lsn.max(ran.lsn), ..ran },

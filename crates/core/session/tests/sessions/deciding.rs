@@ -1,12 +1,15 @@
 //! A lock has one winner while its leader stops, returns or changes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Change;
 
 use crate::leaders::{leader_among, others};
-use crate::world::{CORES, FIELD, World, core_besides};
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -80,5 +83,36 @@ fn a_lock_behind_a_border_in_its_hash_slot_has_one_winner_while_its_slot_moves()
         assert!(races.iter().all(|replies| replies == "OK nil nil"), "turn {turn}: {races:?}");
         world.pass(SECOND * 3);
         world.command(Change::Outlive(0));
+    }
+}
+
+#[derive(Default)]
+struct Bell(AtomicBool);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, SeqCst);
+    }
+}
+
+#[test]
+fn a_decision_is_woken_by_its_confirmation_and_needs_no_timer() {
+    let mut world = World::meshed(3);
+    assert_eq!(world.run_at("a", "SET {lock}first 1 NX"), "OK");
+    let leader = leader_among(&mut world, &CORES, "{lock}");
+    world.pass(SECOND);
+    for cell in [leader, FIELD] {
+        let (mut connection, bell) = (world.connection(cell), Arc::<Bell>::default());
+        let (waker, began) = (Waker::from(bell.clone()), world.sim.now);
+        let mut due_at = connection.poll(format!("SET {{lock}}{cell} 1 NX\n").as_bytes(), &waker, world.clock(cell));
+        while connection.output().is_empty() {
+            world.step();
+            assert!(due_at.is_none_or(|at| at > world.clock(cell).uptime), "it polls at {cell}");
+            assert!(world.sim.now < began + STEP * 12, "nothing woke it at {cell}");
+            if bell.0.swap(false, SeqCst) {
+                due_at = connection.poll(&[], &waker, world.clock(cell));
+            }
+        }
+        assert_eq!(connection.output(), b"+OK\r\n");
     }
 }

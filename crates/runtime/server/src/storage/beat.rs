@@ -20,9 +20,10 @@ const FIRST_GAPS: Gaps = Gaps {
 const PAUSE_MIN: Duration = Duration::from_millis(250);
 /// Under load, a gap is this many times what the turns of the last one took.
 const GAP_PER_WORK: u32 = 50;
-/// The time between any two turns is this many times what the first took, within limits.
+/// Each turn uses up this many times what it took, up to the limit, and the next waits for that. A thread that has been idle has
+/// some time in hand, so the few turns of a lone decision follow each other at once.
 const REST_PER_TURN: u32 = 4;
-const REST_MIN: Duration = Duration::from_micros(500);
+const REST_IN_HAND: Duration = Duration::from_millis(1);
 const REST_MAX: Duration = Duration::from_millis(20);
 
 /// How soon something is to be done.
@@ -172,7 +173,8 @@ impl Beat {
     pub(super) fn end(&self, began_at: Instant, took: Duration) {
         let mut state = self.state.lock();
         state.work += took;
-        state.turn_from = began_at + (took * REST_PER_TURN).clamp(REST_MIN, REST_MAX);
+        let from = began_at.checked_sub(REST_IN_HAND).map_or(state.turn_from, |at| at.max(state.turn_from));
+        state.turn_from = from + (took * REST_PER_TURN).min(REST_MAX);
     }
 }
 

@@ -14,7 +14,7 @@ use cellmesh_replica::{Lsn, Notes};
 use smallvec::SmallVec;
 
 use super::doubts::Pending;
-use super::express::Writes;
+use super::express::{self, Writes};
 use super::lease::{Reach, Seat};
 use super::{Mandate, byte_of};
 use crate::work::{Executor, StragglerWait};
@@ -23,11 +23,24 @@ use crate::work::{Executor, StragglerWait};
 const COPY_TIME: Duration = Duration::from_millis(400);
 /// Sync gets this long to make the copy. Then the key goes by [express](super::express).
 const SYNC_TIME: Duration = Duration::from_millis(100);
+const _: () = assert!(express::PAUSE.as_nanos() < SYNC_TIME.as_nanos() && SYNC_TIME.as_nanos() < COPY_TIME.as_nanos());
 const UNCONFIRMED: &[u8] = b"-UNCERTAIN the command ran, but the key's other homes have not confirmed it in time\r\n";
 
 /// Whether a reply stands in for that of a decision which was not confirmed.
 pub(crate) fn is_unconfirmed(reply: &[u8]) -> bool {
     reply == UNCONFIRMED
+}
+
+/// How far a decision has come. Each stage says what wakes its waiter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    /// It, or a write that it may show, is not known to be on this cell's disk. The log's next sync wakes it.
+    #[default]
+    Made,
+    /// The links to the other homes have been told to send it at once. Their confirmation wakes it.
+    Sent,
+    /// [`SYNC_TIME`] has passed, so it goes by express too. The answers wake it, and so does the time for the next message.
+    Late,
 }
 
 /// A write that has run under a lease, or that waits for stragglers.
@@ -39,6 +52,8 @@ pub(crate) struct Decision {
     uncopied: SmallVec<[(usize, (Blob, Dot)); 1]>,
     /// The end of the log when it was made, until those have been [narrowed](Self::narrow).
     narrows_at: Option<Lsn>,
+    stage: Stage,
+    /// Whether express has been told of its keys as they are now.
     is_expressed: bool,
     /// The writes that go by express only together.
     _joined: SmallVec<[Arc<Writes>; 1]>,
@@ -104,6 +119,7 @@ impl Mandate {
             seats,
             uncopied,
             narrows_at: Some(executor.replica.appended()),
+            stage: Stage::Made,
             is_expressed: false,
             counted,
             doubt,
@@ -118,7 +134,7 @@ impl Executor {
     pub(super) fn keeps_up(&self, seat: &Seat, now: Now) -> bool {
         let Some(write) = seat.state.lock().uncopied.clone() else { return true };
         seat.express.lock().want(&write, now.uptime);
-        let is_copied = self.poll_copy(seat, &write, COPY_TIME, now);
+        let is_copied = self.poll_copy(seat, &write, Stage::Late, now);
         if is_copied {
             seat.state.lock().uncopied = None;
         }
@@ -126,20 +142,20 @@ impl Executor {
     }
 
     /// Whether a second home has this write to a key, or all that could take it are away. If not, it is sent at once.
-    fn poll_copy(&self, seat: &Seat, write @ (key, dot): &(Blob, Dot), waited: Duration, now: Now) -> bool {
+    fn poll_copy(&self, seat: &Seat, write @ (key, dot): &(Blob, Dot), stage: Stage, now: Now) -> bool {
         let span = Border::around_key(Position::of(key), key);
         let mut holders = self.host.cells_covering(&vec![(span, Vector::from_iter([*dot]))].into());
-        if waited >= SYNC_TIME {
+        if stage == Stage::Late {
             holders.extend(seat.express.lock().holders(write).cloned());
         }
         let (uptime, state) = (self.host.uptime(now), seat.state.lock());
         let is_copied = holders.iter().any(|cell| state.is_promised_by(cell, uptime));
         drop(state);
         let homes = if is_copied { SmallVec::new() } else { self.takers_of_copies(seat) };
-        homes.iter().for_each(|home| self.host.hurry_to(home));
+        homes.iter().filter(|_| stage != Stage::Sent).for_each(|home| self.host.hurry_to(home));
         match homes.is_empty() {
             true => seat.express.lock().settle(write),
-            false if waited < SYNC_TIME => {}
+            false if stage != Stage::Late => {}
             false => self.send_express(seat, &homes, now),
         }
         homes.is_empty()
@@ -193,7 +209,10 @@ impl Decision {
     /// Has all its keys go by express, once it is time. That does not wait for the decisions before it.
     #[inline]
     fn hasten(&mut self, now: Now) {
-        if now.uptime >= self.made_at + SYNC_TIME && !std::mem::replace(&mut self.is_expressed, true) {
+        if now.uptime >= self.made_at + SYNC_TIME {
+            self.stage = Stage::Late;
+        }
+        if self.stage == Stage::Late && !std::mem::replace(&mut self.is_expressed, true) {
             for (index, seat) in self.seats.iter().enumerate() {
                 let (mut express, writes) = (seat.express.lock(), self.uncopied.iter().filter(|it| it.0 == index));
                 writes.for_each(|(_, write)| express.want(write, now.uptime));
@@ -206,14 +225,20 @@ impl Decision {
         self.doubt.as_ref().map_or(Some(false), |doubt| doubt.poll_verdict(&executor.leaders.deciding))
     }
 
+    /// The place in the log up to which it may need writes copied.
+    fn rests_on(&self) -> Lsn {
+        self.narrows_at.unwrap_or_default().max(self.lsn)
+    }
+
     fn is_confirmed(&mut self, executor: &Executor, now: Now) -> bool {
-        if self.lsn > executor.replica.synced() {
+        let synced = executor.replica.synced();
+        if self.lsn > synced {
             return false;
         }
         let (waited, mut waiting) = (now.uptime.saturating_sub(self.made_at), SmallVec::<[usize; 4]>::new());
         self.uncopied.retain(|(index, write)| {
             let seat = &self.seats[*index];
-            if !waiting.contains(index) && !executor.poll_copy(seat, write, waited, now) {
+            if !waiting.contains(index) && !executor.poll_copy(seat, write, self.stage, now) {
                 waiting.push(*index);
                 let mut state = seat.state.lock();
                 if waited >= COPY_TIME + state.round_trip * 2 {
@@ -222,6 +247,9 @@ impl Decision {
             }
             waiting.contains(index)
         });
+        if self.stage == Stage::Made && self.rests_on() <= synced {
+            self.stage = Stage::Sent;
+        }
         // The clock is read after the copies have been seen.
         let uptime = executor.host.uptime(now);
         self.uncopied.is_empty() && self.seats.iter().all(|seat| uptime < seat.state.lock().until)
@@ -241,7 +269,12 @@ impl<T> Unconfirmed<T> {
 
     /// Takes those that need wait no longer, each with a further place in the log that it waits for, or the error that must go in its place.
     #[inline]
-    pub fn take_due(&mut self, executor: &Executor, now: Now) -> Vec<(T, Result<Lsn, Blob>)> {
+    pub fn take_due(&mut self, executor: &Executor, waker: &Waker, now: Now) -> Vec<(T, Result<Lsn, Blob>)> {
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        executor.replica.wake_when_confirmed(waker);
+        executor.replica.wake_when_published(waker);
         let (mut due, mut waiting) = (Vec::new(), SmallVec::<[*const Seat; 8]>::new());
         for _ in 0..self.0.len() {
             let Some((mut decision, reply)) = self.0.pop_front() else { break };
@@ -280,11 +313,24 @@ impl<T> Unconfirmed<T> {
         due
     }
 
-    /// The uptime at which to look again, since no confirmation wakes anybody. `waker` is woken when there is more to send.
+    /// Ends a turn. Returns the uptime at which to look again if nothing wakes `waker` before.
     #[inline]
     pub fn due_at(&self, executor: &Executor, waker: &Waker, now: Now) -> Option<Duration> {
-        self.0.front()?;
-        executor.replica.wake_when_published(waker);
-        Some(now.uptime + executor.config.tick / 2)
+        let (mut seats, mut due_at) = (SmallVec::<[*const Seat; 8]>::new(), None::<Duration>);
+        for (decision, _) in &self.0 {
+            let seat = decision.seats.first().map(Arc::as_ptr);
+            let at = if decision.stragglers.is_some() {
+                now.uptime + executor.config.tick / 2
+            } else if seat.is_some_and(|seat| seats.contains(&seat)) {
+                // The first under its lease is older, and is confirmed before it.
+                continue;
+            } else {
+                seats.extend(seat);
+                (decision.stage == Stage::Made).then(|| executor.replica.wake_when_synced(decision.rests_on(), waker));
+                if decision.stage == Stage::Late { now.uptime + express::PAUSE } else { decision.made_at + SYNC_TIME }
+            };
+            due_at = Some(due_at.map_or(at, |other| other.min(at)));
+        }
+        due_at
     }
 }

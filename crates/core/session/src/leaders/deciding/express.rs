@@ -23,7 +23,7 @@ use crate::wire::{Cargo, Expressed, Held};
 use crate::work::{Executor, Ran, Work};
 
 /// The least time between two looks at what is to be sent.
-const PAUSE: Duration = Duration::from_millis(10);
+pub(super) const PAUSE: Duration = Duration::from_millis(10);
 /// The keys of one message, and the bytes that may be under way to one home. Bids wait behind those.
 const KEYS_MAX: usize = 1024;
 const BYTES_MAX: usize = 64 << 10;

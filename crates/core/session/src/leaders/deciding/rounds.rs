@@ -41,7 +41,8 @@ impl Rounds {
         let (executor, deciding) = (&service.executor, &service.executor.leaders.deciding);
         deciding.waker.get_or_init(|| waker.clone());
         let outcomes = self.line.collect(waker);
-        let has_news = deciding.has_news.swap(false, Ordering::AcqRel) || !outcomes.is_empty();
+        let has_answers = !outcomes.is_empty();
+        let has_news = deciding.has_news.swap(false, Ordering::AcqRel) || has_answers;
         if !has_news && self.due_at.is_none_or(|at| now.uptime < at) {
             return self.due_at;
         }
@@ -74,6 +75,8 @@ impl Rounds {
         });
         let (messages, due_at) = leases.poll(map.version(), reach, uptime);
         drop(leases);
+        // A renewed promise, a copy by express or a verdict may be all that a decision waits for.
+        has_answers.then(|| executor.replica.note_confirmation());
         let mut jobs = Vec::from_iter(messages.into_iter().enumerate().map(|(index, (home, bids))| {
             let stretches = bids.bids.iter().map(|bid| bid.stretch).collect();
             self.asked.insert((bids.number, index), (home.clone(), stretches));
