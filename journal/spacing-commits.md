@@ -16,6 +16,30 @@ A gap now counts as one however long it took, and the writes that follow a stall
 
 **The price.** Above 400 commits a second, a write waits 1.5 ms longer on average.
 
+## Spacing stuck for clients that wait
+
+One cell took 78,000 to 81,000 writes a second from 256 connections, whatever the command. That is 256 divided by 3.2 ms. The rate that a trial had to keep was measured in the first
+0.15 s, while the clients connected and one loop served them all. So the trial passed, and held them to that for 4 s.
+
+No earlier rate is needed to see this. If a commit holds all the clients, no write comes while it is under way, whereas writes that keep their own pace come as fast then as at any time.
+A trial now also ends once eight commits' worth are missing from a quarter of those. With twelve and a half, bursts ended the mix's trials too, and it made 520 commits a second in place of 350.
+
+| option | outcome |
+| --- | --- |
+| Gaps of 1 ms | 1.2 times the rate in an earlier trial, but the mix cost a tenth more, and it would stick at 256,000. |
+| A gap only until 32 writes are gathered | No better than before: 73 to 80 thousand for 128 clients, where no spacing gave 89 to 117. |
+| No trials. The gap grows while writes come during commits at three quarters of their rate, and shrinks otherwise. | It gives that quarter away: 24 to 26 thousand for 50 clients, where no spacing gave 30 to 35. |
+| The same, with a margin of a quarter of chance's scatter ([patch](alternatives/spacing-without-trials.patch)) | As good as no spacing for waiting clients, and it deletes eight constants. But where under one write in 16 commits is due, the margin outweighs the evidence, so a lone client can be held to 3 ms. And an even trickle looks like a lone client, so a crowded ship would lose its long gaps. Both were found on paper. |
+| **Trials, which also end at a lull** | Chosen. |
+
+| `INCR` from 256 connections on tmpfs, thousands a second | |
+| --- | --- |
+| before | 72, 76, 100 |
+| after | 65, 121, 151 |
+
+Those are `quick` builds in turn, with two processors for the cell and two for the load, on a crowded machine. On its shared disk a commit took over 1 ms, and the two were level at 52 to 56, but for one earlier run of 72.
+My first guess was that a rule with no trials would be simpler and better. It cannot tell a slow client that waits from a slow one that does not, since only delaying them shows that.
+
 ## A trickle of writes on a crowded machine
 
 A ship with 116 writes a second made a commit for each, and those took two fifths of its time. 240 such ships ask one disk for more commits than it can make. The kernel serves

@@ -3,6 +3,8 @@
 //! A commit takes as much processor time as a dozen requests, and so do the replies that it sets free. Where writes come at their
 //! own pace, fewer commits only add a little to each wait. Where clients wait for one reply before they write again, they would
 //! lower the rate. Only a trial tells the two apart, so spacing ends as soon as fewer writes come than came without it.
+//! That rate may be out of date, as when it was measured while clients connected. So spacing also ends if writes pause during each
+//! commit, which shows that it holds all of their clients.
 //!
 //! Where commits hold only a write or two and have become slow, others are short of the disk or the processors. The gap then grows.
 //! See `journal/spacing-commits.md`.
@@ -26,6 +28,8 @@ const TRIAL_MAX: Duration = Duration::from_secs(4);
 /// A trial ends once so many gaps' worth of writes are missing from this share of the rate. Chance or one stall seldom does that.
 const SHORTFALL_MAX: f64 = 5.0;
 const RATE_SHARE_MIN: f64 = 0.88;
+/// It also ends once so many commits' worth are missing from a quarter of the writes that should come during commits. Bursts seldom do that.
+const LULL_MAX: f64 = 8.0;
 /// After a pause of this length, the clients may be others.
 const PAUSE: Duration = Duration::from_millis(500);
 /// A gap grows only if some commit within this time held several writes. Else they may be one client's, who waits for each reply.
@@ -33,7 +37,7 @@ const SHARED_WITHIN: Duration = Duration::from_secs(10);
 
 enum State {
     Measuring { commits: u32, writes: u64 },
-    Spaced { gap: Duration, writes_per_second: f64, shortfall: f64 },
+    Spaced { gap: Duration, writes_per_second: f64, shortfall: f64, lull: f64 },
 }
 
 const UNMEASURED: State = State::Measuring { commits: 0, writes: 0 };
@@ -95,8 +99,8 @@ impl Spacing {
         }
     }
 
-    /// Takes note of a commit of so many writes that began then, and returns the earliest time for the next.
-    pub fn after_commit(&mut self, began_at: Instant, took: Duration, count: u64) -> Instant {
+    /// Takes note of a commit of `count` writes, during which so many more `came`. Returns the earliest time for the next.
+    pub fn after_commit(&mut self, began_at: Instant, took: Duration, [count, came]: [u64; 2]) -> Instant {
         self.times.note(took);
         self.shared_at =
             if count > 1 { Some(began_at) } else { self.shared_at.filter(|at| began_at < *at + SHARED_WITHIN) };
@@ -113,13 +117,15 @@ impl Spacing {
                 let gap_max = if self.shared_at.is_some() { GAP_MAX } else { GAP_MIN };
                 let gap = age.mul_f64(gathered / (*writes).max(1) as f64).clamp(GAP_MIN, gap_max);
                 let is_worth_it = gap * *commits > age.mul_f64(GAIN_MIN);
-                let spaced = || State::Spaced { gap, writes_per_second, shortfall: 0.0 };
+                let spaced = || State::Spaced { gap, writes_per_second, shortfall: 0.0, lull: 0.0 };
                 (age >= self.measuring_time).then(|| if is_worth_it { spaced() } else { UNMEASURED })
             }
-            State::Spaced { gap, writes_per_second, shortfall } => {
+            State::Spaced { gap, writes_per_second, shortfall, lull } => {
                 let expected = *writes_per_second * RATE_SHARE_MIN * gap.as_secs_f64();
                 *shortfall = (*shortfall + 1.0 - count as f64 / expected).max(-SHORTFALL_MAX);
-                (*shortfall > SHORTFALL_MAX || age >= TRIAL_MAX).then(|| {
+                let due = count as f64 * took.div_duration_f64(passed.max(*gap)).min(1.0);
+                *lull = (*lull + (due / 4.0 - came as f64) / due.max(1.0)).max(0.0);
+                (*shortfall > SHORTFALL_MAX || *lull > LULL_MAX || age >= TRIAL_MAX).then(|| {
                     self.measuring_time = if age < *gap * TRIAL_GAPS_MIN {
                         MEASURING_MAX.min(2 * self.measuring_time)
                     } else {
@@ -157,7 +163,9 @@ mod tests {
         let (mut spacing, mut last, mut now, mut commits) = (Spacing::new(start), start, start + SYNC, 0);
         while now < start + Duration::from_secs(SECONDS.into()) {
             let took = if commits == 0 { first } else { later };
-            let next = spacing.after_commit(now, took, writes_in(now - last));
+            let count = writes_in(now - last);
+            let came = (count as f64 * took.div_duration_f64(now - last)).ceil() as u64;
+            let next = spacing.after_commit(now, took, [count, came]);
             (last, now, commits) = (now, next.max(now + took), commits + 1);
         }
         commits / SECONDS
@@ -193,10 +201,10 @@ mod tests {
         for (has_backlog, count) in [(true, 2), (false, 1)] {
             let (start, pace) = (Instant::now(), Duration::from_millis(10));
             let mut spacing = Spacing::new(start);
-            spacing.after_commit(start, SYNC, count);
+            spacing.after_commit(start, SYNC, [count; 2]);
             for now in (1..500).map(|index| start + pace * index) {
                 has_backlog.then(|| spacing.note_backlog(now));
-                assert!(spacing.after_commit(now, pace / 2, count) <= now + GAP_MIN);
+                assert!(spacing.after_commit(now, pace / 2, [count; 2]) <= now + GAP_MIN);
             }
         }
     }
@@ -209,6 +217,23 @@ mod tests {
             if cycle % 20 < 3 { 1 } else { std::mem::take(&mut owed) }
         });
         assert!(commits < 500, "{commits}");
+    }
+
+    #[test]
+    fn clients_that_wait_are_not_held_to_the_rate_at_which_they_connected() {
+        let start = Instant::now();
+        let (mut spacing, mut now, mut writes, mut is_spaced) = (Spacing::new(start), start, 0, false);
+        while now < start + Duration::from_secs(2) {
+            // A spaced commit holds them all. Otherwise half of them write while the other half waits.
+            let counts = match now < start + MEASURING_MIN {
+                true => [8, 8],
+                false if is_spaced => [256, 0],
+                false => [128, 128],
+            };
+            let next = spacing.after_commit(now, SYNC, counts);
+            (is_spaced, now, writes) = (next > now, next.max(now + SYNC), writes + counts[0]);
+        }
+        assert!(writes > 2 * 220_000, "{writes}");
     }
 
     #[test]

@@ -164,7 +164,8 @@ impl Shared {
                 spacing.note_backlog(began);
             }
             if let count @ 1.. = write.saturating_sub(std::mem::replace(&mut last_write, write)) {
-                let next_at = spacing.after_commit(began, began.elapsed(), count);
+                let came = self.replica.last_dot().sequence.saturating_sub(write);
+                let next_at = spacing.after_commit(began, began.elapsed(), [count, came]);
                 std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
             }
             self.pace.wait(began + BUSY_COMMIT_GAP);
