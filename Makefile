@@ -19,7 +19,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: short-faults short-promises tools archives clients jobs example build cross-build crowded drill failed-calls faults promises test samples lint dist packages
+.PHONY: short-faults short-promises tools archives clients jobs example build cross-build profiled-build crowded drill failed-calls faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -93,13 +93,11 @@ $(VENV)/ready: tests/clients/requirements.txt
 	@# redis-om brings old stubs, which would hide redis-py's own types.
 	$(VENV)/bin/pip uninstall --quiet --yes types-redis && touch $@
 
-ifeq ($(ARCH),$(shell uname -m))
-PROGRAM := target/release/cellmesh
-dist: build
-else
-PROGRAM := target/$(TARGET)/release/cellmesh
-dist: cross-build
-endif
+# A program for another kind of machine cannot run here, so it gets no profile.
+dist: $(if $(filter $(ARCH),$(shell uname -m)),profiled-build,cross-build)
+
+profiled-build: packages $(VENV)/ready
+	PYTHON=$(VENV)/bin/python scripts/profiled_build.sh
 
 cross-build: packages
 	$(call need,$(ARCH)-linux-gnu-g++,g++-$(subst _,-,$(ARCH))-linux-gnu)
@@ -108,7 +106,7 @@ cross-build: packages
 
 dist:
 	mkdir -p dist/$(ARCHIVE)
-	cp -r $(PROGRAM) LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
+	cp -r target/$(TARGET)/release/cellmesh LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 
 # What only the tests need.

@@ -57,7 +57,14 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
     let drill = Drill { options, cells, oracle, checker, clients, dark_bytes: Arc::default() };
     let result = drill.run().await;
     // A cell that has crashed explains more than the broken connection that it left.
-    drill.cells.cluster.check_alive().and(result)
+    let report = drill.cells.cluster.check_alive().and(result)?;
+    // Folders that are kept are left as a clean stop leaves them.
+    if drill.options.dir.is_some() {
+        for cell in drill.cells() {
+            drill.cells.cluster.stop(drill.cells.name(cell)).await?;
+        }
+    }
+    Ok(report)
 }
 
 struct Drill {
