@@ -59,6 +59,9 @@ Connections used to be dealt out evenly, so a cell at a fifth of one core woke e
 Now all start on one loop. One that uses over 60% of a processor gives half of its work to the emptiest, by the time that each duty's turns took in the last 25 ms, and two that fit into 40% for a second
 are joined. A choice at the time of connecting cannot work, since pools connect before they send.
 
+Those shares are now 90% and 70%. With 92% of the mix forwarded among four cells, that made a request cost 0.91 of what it had. Two cells with nothing to forward cost 22.9 µs in place of 21.8,
+at half the p99, and a lone one the same. The price falls on a few clients that wait for each reply, whose turns queue on one loop: 16 or 50 of them lost 5 to 11% in the mean of noisy runs, and 256 nothing.
+
 ## Forwarding
 
 | design | `INCR` | 16 deep | `GET` | 16 deep |

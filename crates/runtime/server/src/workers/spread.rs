@@ -10,12 +10,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// A loop's load is measured over at least this long.
 pub(super) const WINDOW: Duration = Duration::from_millis(25);
-/// The share of a processor from which on clients that wait for each other's turns lose more than a second loop costs.
-const FULL: f64 = 0.6;
+/// The share of a processor from which on a loop gives work away. Two loops wake more often than one, so it is nearly all.
+const FULL: f64 = 0.9;
 /// A loop that is awake for this share of the time is behind with its work.
 const SLEEPLESS: f64 = 0.95;
 /// Two loops are joined if together they stay under this for `JOIN_PATIENCE`.
-const JOINED_MAX: f64 = 0.4;
+const JOINED_MAX: f64 = 0.7;
 const JOIN_PATIENCE: Duration = Duration::from_secs(1);
 /// Loads that differ by less are left as they are.
 const DIFFERENCE_MIN: f64 = 0.25;
@@ -120,14 +120,14 @@ mod tests {
 
     #[test]
     fn a_new_duty_goes_to_the_first_loop_with_room() {
-        assert_eq!([[0.5, 0.0, 0.0], [0.7, 0.5, 0.0], [0.9, 0.7, 0.8]].map(|loads| place(&loads)), [0, 1, 1]);
+        assert_eq!([[0.8, 0.0, 0.0], [0.95, 0.8, 0.0], [1.0, 0.92, 0.95]].map(|loads| place(&loads)), [0, 1, 1]);
     }
 
     #[test]
     fn only_a_full_loop_shares_and_only_with_a_much_emptier_one() {
         let choose = |loads: [f64; 3]| Meter::default().choose(0, &loads, Duration::ZERO);
         assert_eq!(choose([1.0, 0.5, 0.0]), Some(Move::Share { part: 0.5, to: 2 }));
-        assert_eq!([[0.5, 0.0, 0.0], [1.0, 0.9, 0.8]].map(choose), [None; 2]);
+        assert_eq!([[0.8, 0.0, 0.0], [1.0, 0.9, 0.8]].map(choose), [None; 2]);
     }
 
     #[test]
@@ -141,7 +141,7 @@ mod tests {
     #[test]
     fn a_lull_does_not_join_two_loops() {
         let mut meter = Meter::default();
-        let steps = [(0, 0.1), (900, 0.5), (1000, 0.1), (1900, 0.1), (2000, 0.1)];
+        let steps = [(0, 0.1), (900, 0.8), (1000, 0.1), (1900, 0.1), (2000, 0.1)];
         let moves = steps.map(|(ms, load)| meter.choose(1, &[0.1, load], Duration::from_millis(ms)));
         assert_eq!(moves, [None, None, None, None, Some(Move::Join { to: 0 })]);
     }
