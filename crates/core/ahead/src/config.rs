@@ -13,6 +13,10 @@ pub struct Config {
     pub silence: Duration,
     /// The memory for fetched keys. Lists, answers and what views have worked out take up to as much again.
     pub memory_bytes: usize,
+    // It gains a return with 1,000 tags, which takes a tenth of the bytes. It is off because the simulator's links pack
+    // nothing; the server turns it on. See journal/shared-windows.md.
+    /// Whether a link between the tiers packs long messages by itself, once the upgrade to protocol 8 is finished.
+    pub links_pack: bool,
 }
 
 impl Default for Config {
@@ -22,6 +26,7 @@ impl Default for Config {
             strict: Duration::from_secs(5),
             silence: Duration::from_secs(4),
             memory_bytes: 64 << 20,
+            links_pack: false,
         }
     }
 }

@@ -13,6 +13,10 @@ pub struct Config {
     pub release: Release,
     /// Its budget of memory. With none it neither tells nor heeds any.
     pub memory_bytes: Option<u64>,
+    // It gains a return with 1,000 tags, which takes a tenth of the bytes. It is off because the simulator's links pack
+    // nothing; the server turns it on. See journal/shared-windows.md.
+    /// Whether a link between the tiers packs long messages by itself, once the upgrade to protocol 8 is finished.
+    pub links_pack: bool,
     /// How long a cell dials only the peer that it prefers, before it dials the others too.
     pub dial_stagger: Duration,
     /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
@@ -64,6 +68,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             release: Release::default(),
+            links_pack: false,
             memory_bytes: None,
             dial_stagger: Duration::from_millis(300),
             reach_patience: Duration::from_secs(4),

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Now, Span, Spans, Tier};
 use cellmesh_map::{Cell, Limits, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::{Replica, Signature};
@@ -336,7 +337,10 @@ impl Local {
     }
 
     pub fn send(&mut self, to: &CellId, message: &Message) {
-        self.effects.push(Effect::Send(to.clone(), message.encode()));
+        let joins_tiers = self.peers.get(to).is_some_and(|peer| peer.tier != self.identity.spec.tier);
+        let is_packed = self.config.links_pack && joins_tiers && self.replica.allows(V8);
+        let bytes = if is_packed { message.encode_for_packing() } else { message.encode() };
+        self.effects.push(Effect::Send(to.clone(), bytes));
     }
 
     pub fn close(&mut self, cell: &CellId, reason: String) {

@@ -4,6 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -190,6 +191,9 @@ impl Connector {
             (Tier::Core, Tier::Field) => Some(Arc::default()),
             _ => None,
         };
+        if link.peer_tier() == Tier::Core && secured.protocol >= V8 {
+            link.state().book.clone_from(&self.network.book.read());
+        }
         link.state().carried_by = secured.route.first().cloned();
         let handlers = self.network.link_up(&link);
         let connection = Connection::new(

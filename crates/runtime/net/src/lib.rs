@@ -33,6 +33,7 @@ mod network;
 mod order;
 mod outbox;
 mod pacer;
+mod phrasebook;
 mod pulse;
 mod refused;
 mod repair;

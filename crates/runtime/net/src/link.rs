@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_settings::Identity;
 use parking_lot::{Mutex, MutexGuard};
@@ -19,7 +20,9 @@ use crate::loan::Loan;
 use crate::meter::Meter;
 use crate::order::Order;
 use crate::outbox::Outbox;
+use crate::phrasebook::{Phrasebook, is_worth_packing};
 use crate::pulse::Pulse;
+use crate::wire::Place;
 
 /// A silence counts as this long while there is an excuse for the rest. That is less than any that makes a link count as down.
 const EXCUSED_SILENCE: Duration = Duration::from_secs(3);
@@ -150,6 +153,8 @@ pub(crate) struct LinkState {
     pub(crate) retirement: Option<Retirement>,
     /// Only a link between the tiers has one.
     pub(crate) meter: Option<Arc<Meter>>,
+    /// And one of these, if the field cell holds many tags.
+    pub(crate) book: Option<Arc<Phrasebook>>,
     pub(crate) heard_at: Instant,
     pub(crate) delay: Duration,
     /// The further silence that the peer has asked this cell to bear with.
@@ -163,6 +168,15 @@ pub(crate) struct LinkState {
     pub(crate) rate_bytes_per_second: u64,
     /// For each [`Carrier`].
     pub(crate) unacknowledged_bytes: [u64; 2],
+}
+
+impl LinkState {
+    /// Only a link between the tiers packs messages. Its second connection has no book.
+    fn pack(&self, lane: Lane, message: &[u8]) -> Option<Bytes> {
+        let packs = self.meter.is_some() && self.protocol >= V8 && is_worth_packing(lane, message);
+        packs
+            .then(|| self.book.clone().filter(|_| self.outbox.keeps_to_first(lane)).unwrap_or_default().pack(message))?
+    }
 }
 
 impl Link {
@@ -197,6 +211,7 @@ impl Link {
             has_timed_out: false,
             retirement: None,
             meter: None,
+            book: None,
             heard_at: Instant::now(),
             delay: Duration::ZERO,
             grace: Duration::ZERO,
@@ -268,7 +283,11 @@ impl Link {
             state.close_reason.get_or_insert_with(|| format!("the queue of the {lane:?} lane is full"));
         }
         let open = state.close_reason.is_none();
-        let carriers = if open { state.outbox.push(lane, message) } else { &[Carrier::First] };
+        let carriers = match state.pack(lane, &message) {
+            _ if !open => &[Carrier::First],
+            Some(packed) => state.outbox.push_as(lane, packed, Place::LastOfPacked),
+            None => state.outbox.push(lane, message),
+        };
         drop(state);
         carriers
             .iter()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::{CellId, Tier, protocol};
+use cellmesh_crdt::{CellId, Spans, Tier, protocol};
 use cellmesh_settings::{Address, Credentials, Identity};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,6 +23,7 @@ use crate::finish::Finish;
 use crate::handshake::{Hello, Secured, Stamp};
 use crate::lane::Carrier;
 use crate::meter::Meter;
+use crate::phrasebook::Phrasebook;
 use crate::pulse::Pulse;
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
@@ -112,6 +113,8 @@ pub(crate) struct Shared {
     process: u64,
     sequence: AtomicU64,
     pub(crate) finish: Arc<Finish>,
+    /// That of a field cell's next links to the core.
+    pub(crate) book: RwLock<Option<Arc<Phrasebook>>>,
     is_core_mixed: AtomicBool,
     tls: RwLock<Tls>,
     via: BTreeMap<CellId, Address>,
@@ -150,6 +153,7 @@ impl Network {
             process: rand::random(),
             sequence: AtomicU64::new(1),
             finish: Arc::default(),
+            book: RwLock::default(),
             is_core_mixed: AtomicBool::new(false),
             tls: RwLock::new(tls),
             via,
@@ -213,6 +217,13 @@ impl Network {
     /// Says where a cell is dialed from now on, as `host:port`.
     pub fn set_address(&self, cell: &CellId, address: impl ToString) {
         self.0.addresses.write().insert(cell.clone(), address.to_string());
+    }
+
+    /// Says what this cell holds. A field cell's next links to the core name its tags once, however many messages list them.
+    pub fn set_held(&self, held: &Spans) {
+        if self.0.tier == Tier::Field {
+            *self.0.book.write() = Phrasebook::of(held).map(Arc::new);
+        }
     }
 
     /// Says where the settings have a cell. It is dialed there too, since only a link can tell which address is newer.

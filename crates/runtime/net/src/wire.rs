@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::buffers::{Account, Buffer};
+use crate::phrasebook::Phrasebook;
 use crate::{Lane, NetError};
 
 pub(crate) const HEADER_BYTES: usize = 3;
@@ -17,6 +18,8 @@ pub(crate) const PIECE_BYTES_MAX: usize = 16 * 1024 - HEADER_BYTES;
 /// A lane's number is the kind of its pieces. It has the first bit on a message's last piece, and the second on the
 /// piece that gives its next message's number, where that is not one more than the last on this connection.
 const LAST: u8 = 0x20;
+/// On a last piece: the message is [packed](crate::phrasebook).
+const PACKED: u8 = 0x10;
 const NUMBER: u8 = 0x40;
 const PING: u8 = 0x80;
 const ACK: u8 = 0x81;
@@ -27,6 +30,7 @@ const GRACE: u8 = 0x85;
 const RATE: u8 = 0x86;
 const RETIRING: u8 = 0x87;
 const FINISHED: u8 = 0x88;
+const PHRASEBOOK: u8 = 0x89;
 const ACK_BYTES: u16 = 20;
 /// Milliseconds, for 34 years.
 const CLOCK_BYTES: u16 = 5;
@@ -68,10 +72,25 @@ pub(crate) enum Piece {
     Retiring,
     /// What follows may have the forms of this protocol. Nor is this acknowledged.
     Finished(u8),
+    /// A field cell's, for all that follows on its first connection. Nor is this acknowledged.
+    Phrasebook(Bytes),
 }
 
-pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
-    out.put_u8(lane as u8 | if last { LAST } else { 0 });
+/// Where in its message a piece of data lies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    Early,
+    Last,
+    LastOfPacked,
+}
+
+pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, place: Place, payload: &[u8]) {
+    let flags = match place {
+        Place::Early => 0,
+        Place::Last => LAST,
+        Place::LastOfPacked => LAST | PACKED,
+    };
+    out.put_u8(lane as u8 | flags);
     out.put_u16(u16::try_from(payload.len()).expect("pieces are cut to PIECE_BYTES_MAX"));
     out.put_slice(payload);
 }
@@ -91,6 +110,12 @@ pub(crate) fn put_retiring(out: &mut BytesMut) {
 
 pub(crate) fn put_finished(out: &mut BytesMut, protocol: u8) {
     out.put_slice(&[FINISHED, 0, 1, protocol]);
+}
+
+pub(crate) fn put_phrasebook(out: &mut BytesMut, book: &Phrasebook) {
+    out.put_u8(PHRASEBOOK);
+    out.put_u16(u16::try_from(book.steps.len()).expect("a book has few enough tags"));
+    out.put_slice(&book.steps);
 }
 
 pub(crate) fn put_clock(out: &mut BytesMut, reading: Duration) {
@@ -126,11 +151,12 @@ pub(crate) struct Decoder {
     account: Arc<Account>,
     partial: [Option<Buffer>; Lane::ALL.len()],
     numbers: [u64; Lane::ALL.len()],
+    pub(crate) book: Option<Arc<Phrasebook>>,
 }
 
 impl Decoder {
     pub(crate) fn new(account: Arc<Account>) -> Self {
-        Self { account, partial: Default::default(), numbers: Default::default() }
+        Self { account, partial: Default::default(), numbers: Default::default(), book: None }
     }
 
     /// Takes the next piece off `input`, if all of it is there.
@@ -145,6 +171,7 @@ impl Decoder {
             (LOSSY, 0) => Piece::Lossy,
             (RETIRING, 0) => Piece::Retiring,
             (FINISHED, 1) => Piece::Finished(payload.get_u8()),
+            (PHRASEBOOK, _) => Piece::Phrasebook(Bytes::copy_from_slice(payload)),
             (CLOCK, CLOCK_BYTES) => Piece::Clock(Duration::from_millis(payload.get_uint(CLOCK_BYTES.into()))),
             (GRACE, 1) => Piece::Grace(Duration::from_secs(payload.get_u8().into())),
             (RATE, 8) => Piece::Rate(Some(payload.get_u64()).filter(|rate| *rate > 0)),
@@ -159,9 +186,14 @@ impl Decoder {
                 delay: Duration::from_micros(payload.get_u32().into()),
             }),
             _ => {
-                let lane = lane_of(kind & !LAST)?;
+                let is_packed = kind & (LAST | PACKED) == LAST | PACKED;
+                let lane = lane_of(kind & !(LAST | if is_packed { PACKED } else { 0 }))?;
                 let partial = &mut self.partial[lane as usize];
                 partial.get_or_insert_with(|| Buffer::new(self.account.clone())).push(lane, payload)?;
+                if let Some(packed) = partial.take_if(|_| is_packed) {
+                    let message = self.book.clone().unwrap_or_default().unpack(packed.as_ref())?;
+                    partial.insert(Buffer::new(self.account.clone())).push(lane, &message)?;
+                }
                 let number = self.numbers[lane as usize];
                 let message = partial.take_if(|_| kind & LAST != 0).map(|whole| (number, whole.into_message()));
                 self.numbers[lane as usize] = number.wrapping_add(message.is_some().into());

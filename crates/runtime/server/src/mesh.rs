@@ -135,6 +135,7 @@ impl MeshHandle {
         let config = Config {
             release: upgrade::release(),
             memory_bytes: Some(*memory_bytes),
+            links_pack: true,
             rounds: RoundsConfig::for_horizon(settings.cluster.horizon),
             ..Config::default()
         };
@@ -686,6 +687,7 @@ impl Driver {
         self.known.send_replace(Some(map.clone()));
         self.storage.replica().keep_history(map.cells().count() > 1);
         self.syncer.adopt(map);
+        self.network.set_held(&map.held_by(&self.network.identity().name));
         for cell in map.cells() {
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
         }

@@ -90,7 +90,7 @@ pub(crate) fn start(
     options: &Options,
 ) -> std::io::Result<Arc<ReadAhead>> {
     let memory_bytes = (options.memory_bytes / MEMORY_DIVISOR) as usize;
-    let config = Config { memory_bytes, ..Config::default() };
+    let config = Config { memory_bytes, links_pack: true, ..Config::default() };
     let (ahead, (keys_woken, keys_waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
     let driver = Arc::new(Driver {
         ahead: ahead.clone(),

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Knowledge, Now, Spans, without};
 use cellmesh_replica::Replica;
 use cellmesh_sync::fetch::Stream;
@@ -26,6 +27,8 @@ use crate::{Config, LinkMessage, Neighbor, ReadAhead, WordsStep};
 const PLAIN_BYTES_MAX: usize = 32 << 10;
 /// It also pays at a field cell that holds more spans than this, since each of its first words names them all.
 const PLAIN_SPANS_MAX: usize = 32;
+/// A link that packs words by itself knows those spans. So many go as they are there, however long.
+const WORDS_LEFT_TO_LINK: usize = 16;
 
 /// A stolen field cell could make up any number of cells that have doubts.
 const SUBJECTS_MAX: usize = 1 << 15;
@@ -41,6 +44,7 @@ struct Channel {
     incoming: Stream,
     /// What may still go as it is. Between core cells all does.
     plain_bytes_left: usize,
+    is_packed_by_link: bool,
     announcer: Announcer,
     /// What the peer was last told that this cell holds.
     holdings: Option<Arc<Holdings>>,
@@ -55,11 +59,12 @@ impl Channel {
     /// Returns its bytes.
     fn send(&mut self, word: &Word, replica: &Replica) -> usize {
         let mut bytes = postcard::to_extend(word, vec![PLAIN]).expect("a word is plain data");
-        self.plain_bytes_left = self.plain_bytes_left.saturating_sub(bytes.len());
+        let counted_max = if self.is_packed_by_link { PLAIN_BYTES_MAX / WORDS_LEFT_TO_LINK } else { usize::MAX };
+        self.plain_bytes_left = self.plain_bytes_left.saturating_sub(bytes.len().min(counted_max));
         if self.plain_bytes_left == 0 {
             bytes = [&[PACKED][..], &self.outgoing.pack(word, Vec::new(), replica)].concat();
         }
-        let count = bytes.len();
+        let count = if bytes[0] == PLAIN { bytes.len().min(counted_max) } else { bytes.len() };
         self.unsent.push(bytes.into());
         count
     }
@@ -200,6 +205,8 @@ impl Speaker {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
             self.reach.sources.insert(to.id, Source::new(to, tenure, ahead.config, now));
             let channel = self.channels.entry(to.id).or_default();
+            let joins_tiers = to.link.is_uplink() || to.link.is_to_holder();
+            channel.is_packed_by_link = ahead.config.links_pack && joins_tiers && ahead.overlay.replica.allows(V8);
             channel.rest(to);
             channel.send(&Word::Greeting(tenure), &ahead.overlay.replica);
         }
@@ -277,7 +284,7 @@ impl Speaker {
             let channel = channel(&mut self.channels, to);
             if channel.holdings.replace(holdings.clone()).is_none_or(|told| !Arc::ptr_eq(&told, holdings)) {
                 let paused = if to.link.is_uplink() { &self.reach.paused } else { &Spans::new() };
-                if holdings.held.len() > PLAIN_SPANS_MAX && !to.link.is_in_core() {
+                if holdings.held.len() > PLAIN_SPANS_MAX && !to.link.is_in_core() && !channel.is_packed_by_link {
                     channel.plain_bytes_left = 0;
                 }
                 channel.send(&Word::Holdings(holdings.without(paused)), replica);

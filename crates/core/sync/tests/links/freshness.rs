@@ -53,7 +53,8 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     let mut net = Net::new(0, *[1, 20_000, 1 << 20].choose(random).expect("there are three"));
     net.config.is_in_core = is_in_core;
     let memory_bytes = *[100_000, 1 << 20].choose(random).expect("there are two");
-    net.ahead_config = cellmesh_ahead::Config { merged: MERGED, strict: STRICT, silence: STRICT, memory_bytes };
+    net.ahead_config =
+        cellmesh_ahead::Config { merged: MERGED, strict: STRICT, silence: STRICT, memory_bytes, links_pack: false };
     (0..CELLS).for_each(|_| _ = net.add_cell());
     (0..400).for_each(|_| write(&mut net, random));
     TREE.into_iter().for_each(|(left, right)| net.connect(left, right));

@@ -7,7 +7,7 @@ mod rig;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Tier, protocol};
+use cellmesh_crdt::{Border, Position, Spans, Tier, protocol};
 use cellmesh_harness::{Cut, Relay};
 use cellmesh_net::Lane;
 use rig::{Cluster, Event};
@@ -32,6 +32,25 @@ async fn messages_of_any_size_arrive_in_order_and_urgent_ones_overtake() {
     assert_eq!([ship.next().await, ship.next().await], [Event::Up(link.id()), Event::Ready(Lane::SyncBulk)]);
     assert_eq!((link.peer_tier(), a.network.link(&ship.name).unwrap().peer_tier()), (Tier::Core, Tier::Field));
     assert!((5_000_000..5_100_000).contains(&a.network.bytes_received()));
+}
+
+#[tokio::test]
+async fn a_ships_thousand_tags_cross_once_however_many_messages_list_them() {
+    let cluster = Cluster::new();
+    let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+    let held = Spans::from_iter((0..1000_u32).map(|tag| Border::around(Position::of_tag(&tag.to_le_bytes()))));
+    let list = Bytes::from(postcard::to_extend(&held, Vec::new()).unwrap());
+    ship.network.set_held(&held);
+    ship.network.require_protocol(protocol::V8);
+    let link = ship.connect(&a).await;
+    for lane in [Lane::Control, Lane::Goals, Lane::SyncControl] {
+        link.send(lane, list.clone());
+        assert_eq!(a.next_message().await, (lane, list.clone()));
+        a.network.link(&ship.name).unwrap().send(lane, list.clone());
+        assert_eq!(ship.next_message().await, (lane, list.clone()));
+    }
+    let bytes = a.network.bytes_received() + ship.network.bytes_received();
+    assert!(bytes < list.len() as u64 / 2, "{bytes} bytes for six lists of {}", list.len());
 }
 
 #[tokio::test(flavor = "multi_thread")]
