@@ -1,7 +1,7 @@
 //! Clients in cluster mode: they go straight to a home, follow moves and deaths, and read their own writes.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -261,4 +261,100 @@ async fn dropping_an_index_with_its_keys_deletes_those_that_only_their_leaders_h
         }
     }
     Ok(())
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+    Cut(Cut),
+    /// All depots lose power, and the leader stays down.
+    KillAll,
+}
+
+/// Counts at a key's leader until it `is_over`, and fails if a reply goes back. It keeps away from an address that `is_shut`.
+async fn count_through_faults(
+    cluster: &Cluster,
+    (key, guide): (String, &str),
+    is_shut: impl Fn(&str) -> bool,
+    (is_over, answered_count): (&AtomicBool, &AtomicUsize),
+) -> Result<()> {
+    let (mut last, mut connection) = (0, None::<(String, Client)>);
+    while !is_over.load(Ordering::Relaxed) {
+        let attempt = async {
+            let (address, mut client) = match connection.take().filter(|(address, _)| !is_shut(address)) {
+                Some(connection) => connection,
+                None => {
+                    let (address, _) = leader(cluster, guide, &key).await?;
+                    ensure!(!is_shut(&address));
+                    (address.clone(), Client::connect(&address, None).await?)
+                }
+            };
+            let count = client.run(format!("INCR {key}")).await?.number()?;
+            connection = Some((address, client));
+            Ok(count)
+        };
+        match tokio::time::timeout(Duration::from_secs(1), attempt).await {
+            Ok(Ok(count)) => {
+                ensure!(count > std::mem::replace(&mut last, count), "{key} has gone back to {count}");
+                answered_count.fetch_add(1, Ordering::Relaxed);
+            }
+            _ => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+    Ok(())
+}
+
+async fn lose_a_leader_under_load(fault: Fault) -> Result<()> {
+    let cluster = &start_unbalanced(3, 0, 3).await?;
+    wait_until_all_lead(cluster, 3).await?;
+    let (address, old) = leader(cluster, "core-1", "{rice}").await?;
+    let others = cluster.names().into_iter().filter(|cell| *cell != old).collect_vec();
+    let ([is_over, is_away], counts) = (&[false; 2].map(AtomicBool::new), &[0; 16].map(AtomicUsize::new));
+    // A leader that is dark answers alone, so its clients are cut off from it too.
+    let is_shut = |it: &str| it == address && is_away.load(Ordering::Relaxed);
+    let clients = counts.iter().enumerate().map(|(index, count)| {
+        count_through_faults(cluster, (format!("{{rice}}{index}"), &others[index % 2]), is_shut, (is_over, count))
+    });
+    let await_answers = async || {
+        counts.iter().for_each(|count| count.store(0, Ordering::Relaxed));
+        cluster.wait_until("answers", || counts.iter().all(|count| count.load(Ordering::Relaxed) > 200)).await
+    };
+    let strike = async {
+        await_answers().await?;
+        match fault {
+            Fault::Kill => cluster.kill(&old).await?,
+            Fault::Pause => cluster.pause(&old)?,
+            Fault::Cut(cut) => cluster.relay.isolate(&old, cut),
+            Fault::KillAll => {
+                try_join_all(cluster.names().iter().map(|cell| cluster.kill(cell))).await?;
+                try_join_all(others.iter().map(|cell| cluster.serve(cell))).await?;
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        is_away.store(true, Ordering::Relaxed);
+        await_answers().await?;
+        match fault {
+            Fault::Kill | Fault::KillAll => cluster.serve(&old).await?,
+            Fault::Pause => cluster.resume(&old)?,
+            Fault::Cut(_) => cluster.relay.heal(),
+        }
+        wait_until_all_lead(cluster, 3).await?;
+        is_away.store(false, Ordering::Relaxed);
+        await_answers().await?;
+        is_over.store(true, Ordering::Relaxed);
+        Ok(())
+    };
+    tokio::try_join!(try_join_all(clients), strike).map(drop).with_context(|| format!("{fault:?}"))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_reply_goes_back_when_a_leader_is_killed_alone_or_with_all_homes_under_load() -> Result<()> {
+    try_join_all([Fault::Kill, Fault::KillAll].map(lose_a_leader_under_load)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_reply_goes_back_when_a_leader_is_paused_or_cut_off_under_load() -> Result<()> {
+    let faults = [Fault::Pause, Fault::Cut(Cut::Reset), Fault::Cut(Cut::BlackHole)];
+    try_join_all(faults.map(lose_a_leader_under_load)).await.map(drop)
 }

@@ -1,10 +1,11 @@
 //! A client's connection that its cell polls as the server does. Whoever has opened it judges the replies.
 
 use std::collections::VecDeque;
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_resp::{Reply, parse_reply, write_request};
-use cellmesh_session::Connection;
+use cellmesh_session::{Connection, Entrance};
 
 use crate::driver::Task;
 use crate::world::World;
@@ -39,6 +40,17 @@ impl World {
         let connection = Connection::new(process.service.clone(), String::new());
         process.sockets.push(Socket { connection, unread: Vec::new(), received: Vec::new(), replies: VecDeque::new() });
         SocketId { cell, run: process.run, index: process.sockets.len() - 1 }
+    }
+
+    /// Has a cluster client come and go at each core cell that is awake.
+    pub(crate) fn use_cluster_ports(&mut self) {
+        for cell in self.all() {
+            let Some(process) = self.awake(cell).filter(|_| self.cells[cell].is_core()) else { continue };
+            let connection = Connection::new(process.service.clone(), String::new());
+            let mut connection = connection.through(Entrance::Cluster(([127, 0, 0, 1], 1).into()));
+            connection.poll(b"TYPE k\n", Waker::noop(), self.clock(cell));
+            self.run_soon(cell, Task::Route);
+        }
     }
 
     fn socket(&mut self, id: SocketId) -> Option<&mut Socket> {

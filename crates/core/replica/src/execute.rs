@@ -242,7 +242,10 @@ impl Replica {
             _ => self.commit_many(open, notes.written, &allowance.numbers).inspect_err(|_| self.undo(open))?,
         };
         if let Some(dot) = dot {
-            changed(open).for_each(|key| key.stamp(dot, appended.lsn));
+            for key in changed(open) {
+                self.last_writes.note(key.entry.position, dot);
+                key.stamp(dot, appended.lsn);
+            }
         }
         if allowance.is_large_write() {
             self.log.note_large_write();

@@ -64,10 +64,11 @@ impl Replica {
         assert!(self.health.fetched_merger.set(Box::new(merge)).is_ok(), "one overlay has a replica's fetched keys");
     }
 
-    /// Merges some of the keys that were fetched in a span that the cell is leaving, and returns whether any are left.
+    /// Merges the carbons and some of the fetched keys in a span that the cell is leaving, and returns whether any such keys are left.
     ///
     /// It accepts the span meanwhile, so only the caller of [`Self::set_accepted`] may call it.
     pub fn merge_fetched(&self, span: &Span, now: Now) -> Result<bool, Refusal> {
+        self.merge_carbons_for_handover(span, now);
         self.health.fetched_merger.get().map_or(Ok(false), |merge| merge(span, now))
     }
 }

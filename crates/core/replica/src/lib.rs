@@ -10,14 +10,15 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! A key that has come in pieces is merged by one more step, [`Replica::merge_staged`], and [`Replica::build_indexes`] is another.
+//! A key that has come in pieces, or a [`Carbon`], is merged by one more step, [`Replica::merge_staged`], and [`Replica::build_indexes`] is another.
 //!
-//! Locks are taken in this order: span, stage, closings, key shards, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, stage, closings, key shards, carbons, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod bookings;
 mod browse;
 mod cache;
+mod carbons;
 mod closings;
 mod config;
 mod damage;
@@ -36,6 +37,7 @@ mod hold;
 mod indexes;
 mod ingest;
 mod journal;
+mod last_writes;
 mod latest;
 mod listing;
 mod loading;
@@ -74,6 +76,7 @@ use cellmesh_crdt::Position;
 
 pub use accept::{Trim, Verdict};
 pub use cache::LongHold;
+pub use carbons::{Carbon, Sheet, Tracer, Writer};
 pub use config::{Config, JournalLimits, LargeKeys};
 pub use damage::{Loss, mark_all_damaged};
 pub use error::{Refusal, StorageError};
@@ -88,6 +91,7 @@ pub use hold::WriteHold;
 pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_MAX};
 pub use ingest::Ingestion;
 pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Excerpt, Sample};
+pub use last_writes::Serial;
 pub use listing::{KeyPage, Listed, ListedKey};
 pub use loading::{Loading, Readers, Wanted};
 pub use loan::{Held, Loan};

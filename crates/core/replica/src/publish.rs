@@ -67,6 +67,16 @@ impl Publisher {
         (self.stretches_max, self.knowledge, self.position) = (config.raised_stretches_max, knowledge, position);
     }
 
+    /// One for the writes that another cell has made on this knowledge.
+    pub fn for_carbon(knowledge: Knowledge) -> Self {
+        Self { knowledge, joins_counts: true, stretches_max: usize::MAX, ..Self::default() }
+    }
+
+    pub fn into_records(mut self) -> Vec<Record> {
+        self.end_writes(&RING);
+        self.records
+    }
+
     fn read(&mut self, commit: &mut Commit) -> Result<(), StorageError> {
         let mut merged = take(&mut commit.merged).into_iter();
         let mut content = commit.block.content();
@@ -96,7 +106,7 @@ impl Publisher {
         self.read_entry(entry, || merged)
     }
 
-    fn read_entry(&mut self, entry: Entry, merged: impl FnOnce() -> Option<Merged>) -> Result<(), StorageError> {
+    pub fn read_entry(&mut self, entry: Entry, merged: impl FnOnce() -> Option<Merged>) -> Result<(), StorageError> {
         let mut keys = entry.keys();
         match entry.head {
             Head::Write { actor, ranges, .. } => {

@@ -152,6 +152,7 @@ impl Replica {
         let mut tail = self.log.lock_tail();
         let last = std::mem::replace(&mut tail.last_dot, Dot { actor, sequence: 0 });
         tail.ended.push(last);
+        self.last_writes.end_actor(last);
         self.actor.store(actor.0, std::sync::atomic::Ordering::Release);
         drop(tail);
         change_layout(&mut shards, |layout| layout.actor = actor);

@@ -23,6 +23,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Holding>>("holdings")
         .message::<Vec<Option<Consent>>>("consents")
         .message::<Vec<Noticed>>("noticed")
+        .message::<cellmesh_replica::Carbon>("carbon")
         .message::<Vec<Option<Grant>>>("grants")
         .message::<Vec<Held>>("held")
         .message::<Rivalry>("rivalry")

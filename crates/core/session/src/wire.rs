@@ -78,6 +78,8 @@ pub(crate) enum Work {
     Takes(Box<Elements>),
     /// From protocol 8 on: to keep these pledges of the asking cell, which is drained: a `()`.
     Pledges(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
+    /// From protocol 8 on: has it save a [`Carbon`](cellmesh_replica::Carbon) of the asking cell: a `bool`, which says whether it has.
+    Carbon(Blob),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_sim::{
-    Action, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS, QUEUE_SEEDS, Script, Step, run,
+    Action, FIRST_CARBON_SEED, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS, QUEUE_SEEDS,
+    Script, Step, run,
 };
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
 const STARVED_SEEDS: u64 = 100;
+const CARBON_SEEDS: u64 = 100;
 const STORY_SEEDS: u64 = 200;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
@@ -50,6 +52,17 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
     assert!(!reached.contains("a cell lacks a voucher for what it knows"), "no cell is stolen, so every claim has one");
+}
+
+#[test]
+fn replicas_stay_exact_beside_carbons() {
+    let probes_of = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.into_keys(),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (FIRST_CARBON_SEED..FIRST_CARBON_SEED + CARBON_SEEDS).into_par_iter();
+    let reached: BTreeSet<_> = seeds.flat_map_iter(probes_of).collect();
+    assert!(reached.contains("a carbon is merged") && reached.contains("carbons are merged for a handover"));
 }
 
 #[test]

@@ -1,4 +1,6 @@
 //! What the log says. Each entry is a head, followed by the state after the change of every touched item.
+//!
+//! Writes also go to other cells in this form, as [carbons](crate::carbons).
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Position, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,11 @@ pub(crate) struct WrittenRange {
 
 impl WrittenRange {
     pub fn span(self) -> Span {
-        Border::around(Position(self.first)..=Position(self.last))
+        Border::around(self.positions())
+    }
+
+    pub fn positions(self) -> Positions {
+        Position(self.first)..=Position(self.last)
     }
 }
 

@@ -27,6 +27,7 @@ use self::inlets::Inlets;
 use self::recap::Recap;
 use self::segments::Segments;
 use self::tail::{Commit, Tail};
+use crate::carbons::Tap;
 use crate::health::Health;
 use crate::latest::Saved;
 use crate::{Config, StorageError};
@@ -47,15 +48,29 @@ pub(crate) struct Log {
     pub saved: Mutex<Option<Arc<Saved>>>,
     synced_commits: Mutex<Vec<Commit>>,
     headroom: Headroom,
+    pub tap: Tap,
 }
 
 impl Log {
     /// A log that this actor goes on with after the store's place.
     pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
-        let (inlets, writer, synced_commits, headroom) = Default::default();
+        let (inlets, writer, synced_commits, headroom, tap) = Default::default();
         let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
         let (riders_from, saved) = (u64::MAX.into(), Mutex::default());
-        Self { config, health, inlets, tail, writer, segments, synced, riders_from, saved, synced_commits, headroom }
+        Self {
+            config,
+            health,
+            inlets,
+            tail,
+            writer,
+            segments,
+            synced,
+            riders_from,
+            saved,
+            synced_commits,
+            headroom,
+            tap,
+        }
     }
 
     /// Goes on after the entries that were recovered, of which the last are in this recap.

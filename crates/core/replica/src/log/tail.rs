@@ -48,6 +48,10 @@ impl Rises {
         Self { ranges: ranges.map(|range| (range, 0)).collect(), risen: Vec::new() }
     }
 
+    pub fn served(&self) -> impl Iterator<Item = Positions> {
+        self.ranges.iter().map(|(range, _)| range.clone())
+    }
+
     fn note(&mut self, range: usize, sequence: u64) {
         if replace(&mut self.ranges[range].1, sequence) == 0 {
             self.risen.push(range);

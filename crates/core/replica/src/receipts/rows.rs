@@ -178,6 +178,15 @@ pub(super) fn words_in<const N: usize>(name: &[u8]) -> [u64; N] {
 }
 
 impl Receipt {
+    /// Those among the notes in a write's record.
+    pub(crate) fn all_among(notes: &[Note], dot: Dot) -> Result<Vec<Self>, StorageError> {
+        let own = notes
+            .iter()
+            .filter(|note| note.name.len() == OF_THIS_WRITE.len() + 8 && note.name.starts_with(OF_THIS_WRITE));
+        let saved = own.filter_map(|note| Some((Position(words_in::<1>(&note.name)[0]), note.value.as_deref()?)));
+        saved.map(|(position, value)| Ok(Saved::decode(value)?.at(dot, position))).collect()
+    }
+
     pub(super) fn token_use(&self) -> Use {
         Use { position: self.position, fingerprint: self.token.fingerprint }
     }

@@ -10,7 +10,7 @@ use crate::{Event, Refusal, Replica, Source};
 const PIECES_PER_STEP: usize = 4;
 
 impl Replica {
-    /// Takes one step with each key that is shut or can be. Returns whether there was any.
+    /// Takes one step with each key that is shut or can be, and returns whether there was any. It also merges the carbons that are due.
     ///
     /// After [`Refusal::Busy`] or [`Refusal::DiskFull`] the next call goes on from there.
     pub fn merge_staged(&self, now: Now) -> Result<bool, Refusal> {
@@ -25,7 +25,7 @@ impl Replica {
                 has_stepped = true;
             }
         }
-        Ok(has_stepped)
+        self.merge_due_carbons(now).map(|()| has_stepped)
     }
 
     /// Merges until no key is shut. It writes back by itself, so it needs no driver.

@@ -182,7 +182,7 @@ impl Session {
                 self.pass.layout.as_ref().is_some_and(|it| Arc::ptr_eq(it, &executor.leaders.layout.load()));
             // The cell may have been paused between the start of the turn and the reading of its requests.
             self.pass.checked_at = is_latest.then(|| executor.host.uptime(now));
-            executor.leaders.note_use();
+            executor.leaders.note_use(&executor.replica);
         }
         self.pass.checked_at
     }

@@ -1,6 +1,7 @@
 //! On the cluster port, holds replies back until a second home has the writes that they show, or knows that it lacks them.
 
 use std::collections::VecDeque;
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position};
@@ -9,11 +10,8 @@ use cellmesh_replica::Lsn;
 
 use super::Session;
 use crate::forward::{Job, Outcome, Table};
-use crate::leaders::{Decision, Uncopied};
+use crate::leaders::{Awaited, COPY_TIME, Decision, Uncopied};
 use crate::work::Stop;
-
-/// If no home has confirmed a write by then, they are given notice of it.
-const COPY_TIME: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct Holding {
@@ -89,7 +87,6 @@ impl Session {
         if dot.actor == executor.replica.actor() {
             self.written_here.add(positions);
         }
-        executor.note_uncopied(dot, positions);
         self.trail.note(dot, changed, self.turn_began_at);
         if self.is_on_cluster_port() && dot.actor == executor.replica.actor() {
             self.holding.note_keys(positions);
@@ -153,12 +150,12 @@ impl Session {
     }
 
     /// Ends a turn: holds its replies, and lets those go that need wait no longer.
-    pub(super) fn hold_replies(&mut self, now: Now) {
+    pub(super) fn hold_replies(&mut self, waker: &Waker, now: Now) {
         let (executor, is_settled) = (&self.service.executor, self.is_settled() && !self.has_task());
         let Holding { positions, has_script, made_bytes, holds } = &mut self.holding;
         let first_byte = std::mem::replace(made_bytes, self.replies.made_bytes());
         if first_byte < *made_bytes {
-            let shown = |at: &Position| executor.leaders.copies.shown_at(*at, *has_script);
+            let shown = |at: &Position| executor.shown_at(*at, *has_script);
             let writes = Vec::from_iter(positions.iter().filter_map(shown));
             let ends_at = self.waited_since + self.deadline.wait_max;
             let is_late_at = now.uptime + COPY_TIME.min(ends_at.saturating_sub(now.uptime) / 2);
@@ -169,19 +166,26 @@ impl Session {
         positions.drain(..positions.len().saturating_sub(kept_count));
         *has_script &= !is_settled;
         // Copies come in order, so one that is on time holds up the rest. Notices leave together.
+        let (tick, mut wake_at) = (self.service.config.tick, None);
         'holds: for Hold { writes, is_late_at, ends_at, .. } in holds.iter_mut() {
             for index in (0..writes.len()).rev() {
-                let is_late = now.uptime >= *is_late_at;
-                if executor.may_show(&mut writes[index], is_late) || now.uptime >= *ends_at {
+                let awaited = executor.awaited_for(&mut writes[index], *is_late_at, waker, now.uptime);
+                let Some(awaited) = awaited.filter(|_| now.uptime < *ends_at) else {
                     writes.swap_remove(index);
-                } else if !is_late && !writes[index].has_notice() {
+                    continue;
+                };
+                let look_at = match awaited {
+                    Awaited::Carbon => *is_late_at,
+                    Awaited::Sync | Awaited::Notice => now.uptime + tick / 2,
+                    Awaited::Link => now.uptime + tick * 10,
+                };
+                wake_at = wake_at.into_iter().chain([look_at]).min();
+                if awaited != Awaited::Notice {
                     break 'holds;
                 }
             }
         }
         while holds.pop_front_if(|hold| hold.writes.is_empty()).is_some() {}
-        if !holds.is_empty() {
-            self.wake_at = self.wake_at.into_iter().chain([now.uptime + self.service.config.tick / 2]).min();
-        }
+        self.wake_at = self.wake_at.into_iter().chain(wake_at).min();
     }
 }

@@ -493,6 +493,13 @@ impl Home {
                     message.extend_from_slice(reply)
                 })
             }
+            work @ Work::Carbon(_) => {
+                let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
+                self.lease_answer_count += 1;
+                add(executor, (&mut batches.saved, run.number), (ran, None), |reply, message| {
+                    message.extend_from_slice(reply)
+                })
+            }
             // They show no key, so they pass the answers that wait for a slow disk.
             work @ (Work::Bids(_)
             | Work::Hurry
@@ -597,6 +604,7 @@ fn is_among_leaders(work: &Work) -> bool {
             Work::Rivals(..)
                 | Work::SharedOut(_)
                 | Work::Notice(_)
+                | Work::Carbon(_)
                 | Work::Stragglers(_)
                 | Work::Fates(_)
                 | Work::Takes(_)
@@ -613,7 +621,6 @@ fn add<'a, R>(
     write: impl FnOnce(&R, &mut Vec<u8>),
 ) -> &'a mut Batch {
     if let Some(dot) = ran.dot {
-        executor.note_uncopied(dot, &ran.positions);
         executor.answered.note_served(dot, &ran.positions);
     }
     batch.lsn = batch.lsn.max(ran.lsn);

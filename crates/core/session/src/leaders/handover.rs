@@ -37,14 +37,20 @@ pub(super) enum Word {
 /// Answers another cell's claims.
 pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: Now) -> Ran {
     let (executor, mut lsn) = (&service.executor, Lsn::default());
-    let consents = Vec::from_iter(claims.iter().map(|Claim { hash_slots, is_takeover, term }| {
-        (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS && *term <= LEASE_MAX).then_some(())?;
+    let is_sound = |claim: &Claim| !claim.hash_slots.is_empty() && *claim.hash_slots.end() < HASH_SLOTS;
+    let span_of = |claim: &Claim| Stretch::from(Position::of_hash_slots(claim.hash_slots.clone())).span();
+    let taken = Vec::from_iter(claims.iter().filter(|claim| claim.is_takeover && is_sound(claim)).map(span_of));
+    // Before the replica's knowledge, so that a write which arrives meanwhile is in one of the two.
+    let mut noticed = executor.missing.over(&taken);
+    noticed.extend(taken.iter().flat_map(|span| executor.unmerged_in(span)));
+    let consents = Vec::from_iter(claims.iter().map(|claim @ Claim { hash_slots, is_takeover, term }| {
+        (is_sound(claim) && *term <= LEASE_MAX).then_some(())?;
         let bound_until = executor.host.uptime(now) + term.saturating_sub(LEASE);
         let age = now.uptime.saturating_sub(executor.leaders.agree(hash_slots, leader, bound_until)?);
         if !is_takeover {
             return Some(Consent { age, released: None, merged: Knowledge::default(), fetched: Knowledge::default() });
         }
-        let span = Stretch::from(Position::of_hash_slots(hash_slots.clone())).span();
+        let span = span_of(claim);
         let mut fetched = Knowledge::default();
         for led in executor.leaders.led_parts(&span) {
             fetched.join(&executor.ahead.knowledge(&led));
@@ -59,13 +65,7 @@ pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: 
         // The new leader's clients may wait for what this says.
         executor.host.hurry();
     }
-    let taken = claims.iter().zip(&consents).filter(|(claim, consent)| claim.is_takeover && consent.is_some());
-    let taken =
-        Vec::from_iter(taken.map(|(it, _)| Stretch::from(Position::of_hash_slots(it.hash_slots.clone())).span()));
-    match executor.missing.over(&taken) {
-        noticed if noticed.is_empty() => Ran::value(&consents, lsn, &[]),
-        noticed => Ran::value(&(consents, noticed), lsn, &[]),
-    }
+    if noticed.is_empty() { Ran::value(&consents, lsn, &[]) } else { Ran::value(&(consents, noticed), lsn, &[]) }
 }
 
 /// Reads such an answer, and keeps what it says is missing.
@@ -97,6 +97,8 @@ pub(super) fn take_over(
     {
         return false;
     }
+    let executor = &service.executor;
+    executor.missing.add(executor.unmerged_in(&lead.stretch().span()).collect(), &executor.replica);
     let announced = words.values().any(|word| matches!(word, Word::Silent)).then(Knowledge::default);
     let mut owed = Owed { announced, since: now.uptime, ..Owed::default() };
     for (cell, Consent { merged, fetched, .. }) in consents() {

@@ -15,6 +15,7 @@ use cellmesh_map::Map;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
 
+use super::carbons::Carbons;
 use super::handover::{self, Word};
 use super::notices::Notices;
 use super::{Layout, Lead, Leaders};
@@ -40,6 +41,7 @@ pub(crate) struct Leases {
     line: Line,
     heeds_reports_at: Duration,
     notices: Notices,
+    carbons: Carbons,
     rounds: BTreeMap<u64, Round>,
     round_count: u64,
     asked_at: Option<Duration>,
@@ -139,11 +141,12 @@ impl Leases {
             leaders.heed_reports(now.uptime);
         }
         self.notices.poll(service, waker, now.uptime);
+        let carbons_at = self.carbons.poll(service, self.used_at.is_some(), waker, now.uptime);
         executor.review_missing(now.uptime);
         let outcomes = self.line.collect(waker);
         if self.used_at.is_none() {
             self.rounds.clear();
-            return Some(counts_at);
+            return carbons_at.into_iter().chain([counts_at]).min();
         }
         let mut has_news = !outcomes.is_empty();
         outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome, executor));
@@ -155,7 +158,7 @@ impl Leases {
             // The cell may have been paused since the turn began.
             self.judge(service, Now { uptime: executor.host.uptime(now), ..now });
         }
-        Some(self.next_round_at())
+        carbons_at.into_iter().chain([self.next_round_at()]).min()
     }
 
     fn next_round_at(&self) -> Duration {
@@ -258,14 +261,10 @@ impl Round {
 
 impl Bid {
     fn is_carried(&self, own: &CellId, leaders: &Leaders) -> bool {
-        let is_dark = |home| {
-            let has_stopped = leaders.has_stopped(home);
-            leaders.silence.lock().is_dark(home, has_stopped)
-        };
         let consents = |home: &&CellId| *home == own || matches!(self.words.get(*home), Some(Word::Yes(_)));
         self.homes.iter().all(|homes| {
             homes.iter().filter(consents).count() * 2 > homes.len()
-                || homes.iter().all(|home| consents(&home) || is_dark(home))
+                || homes.iter().all(|home| consents(&home) || leaders.is_dark(home))
         })
     }
 }

@@ -131,7 +131,7 @@ impl State {
     }
 }
 
-fn may_still_come((writer, disk): &(CellId, Option<DiskId>), map: &Map, view: &View) -> bool {
+pub(super) fn may_still_come((writer, disk): &(CellId, Option<DiskId>), map: &Map, view: &View) -> bool {
     map.cell(writer).is_some_and(|cell| !cell.is_retired()) && (disk.is_none() || *disk == disk_of(writer, view))
 }
 

@@ -3,6 +3,7 @@
 //! Such a client changes cells without a word, so its session cannot travel with it. Instead a slot passes from one
 //! leader to the next by a [`handover`], and a leader keeps it by a [`lease`]. It runs commands like any cell, and forwards those that it must.
 
+mod carbons;
 mod copies;
 mod debt;
 mod deciding;
@@ -28,8 +29,9 @@ use arc_swap::ArcSwap;
 use cellmesh_crdt::{Actor, CellId, Span, Spans, overlap};
 use cellmesh_map::{Cell, Map};
 use cellmesh_mesh::Fleet;
+use cellmesh_replica::Replica;
 use copies::Copies;
-pub(crate) use copies::Uncopied;
+pub(crate) use copies::{Awaited, COPY_TIME, Uncopied};
 use deciding::Deciding;
 pub(crate) use deciding::{
     Decision, Doubt, Motion, Pledged, Returns, Rounds, Stake, Unconfirmed, WHOLE_KEY, is_unconfirmed,
@@ -107,9 +109,9 @@ impl Leaders {
 
     /// Has this cell's leases kept for a while longer.
     #[inline]
-    pub fn note_use(&self) {
+    pub fn note_use(&self, replica: &Replica) {
         if !self.is_used.load(Ordering::Relaxed) {
-            self.copies.begin();
+            replica.note_last_writes();
             self.is_used.store(true, Ordering::Relaxed);
         }
     }
@@ -203,6 +205,11 @@ impl Leaders {
         let (is_heard, _) = self.silence.lock().of_link(cell);
         let facts = self.facts.lock();
         is_heard && !facts.stopping.contains(cell) && !facts.unwritable.contains(cell)
+    }
+
+    fn is_dark(&self, cell: &CellId) -> bool {
+        let has_stopped = self.has_stopped(cell);
+        self.silence.lock().is_dark(cell, has_stopped)
     }
 
     fn has_stopped(&self, cell: &CellId) -> bool {

@@ -41,12 +41,12 @@ impl Answers {
 
 impl Executor {
     /// Has these homes told of this run's writes in a stretch of one range, up to this one.
-    pub fn give_notice(&self, stretch: Stretch, sequence: u64, homes: &BTreeSet<CellId>) -> Arc<Answers> {
+    pub fn give_notice(&self, stretch: Stretch, last: Dot, homes: &BTreeSet<CellId>) -> Arc<Answers> {
         probe!("session: a leader gives notice of a late write");
-        let (span, actor) = (stretch.span(), self.replica.actor());
+        let span = stretch.span();
         let (known, lsn) = self.replica.latest(&span);
         // The last write of a hash slot may lie in another range, and is then never known here.
-        let writes = Vector::from_iter([Dot { actor, sequence }]).meet(&known.least(&span));
+        let writes = Vector::from_iter([last]).meet(&known.least(&span));
         let mut open = self.leaders.notices.lock();
         let is_first = open.is_none();
         let batch = open.get_or_insert_default();

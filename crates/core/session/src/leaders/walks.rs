@@ -77,7 +77,7 @@ impl Executor {
         let Some(parts) = step.stretches().into_iter().map(own_lead).collect::<Option<Vec<_>>>() else {
             return Gate::OtherLeader;
         };
-        self.leaders.note_use();
+        self.leaders.note_use(&self.replica);
         // The cell may have been paused since the turn began.
         let uptime = self.host.uptime(now);
         if !parts.iter().all(|(lead, _)| lead.is_confirmed(uptime)) {

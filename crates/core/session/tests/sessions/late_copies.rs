@@ -5,17 +5,19 @@ use std::time::Duration;
 use cellmesh_map::Change;
 use cellmesh_sim::TaskKind;
 
+use crate::carbons::leave_to_sync;
 use crate::leaders::{leader_among, others, run_at_cluster_port};
 use crate::world::{CORES, World, core_besides};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Returns the leader of `{t}`, whose sync has stopped since `{t}k` became `old`.
+/// Returns the leader of `{t}`, whose sync has stopped since `{t}k` became `old`, and whose carbons cannot stand in for it.
 fn world_with_late_sync() -> (World, &'static str) {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "{t}k");
     assert_eq!(run_at_cluster_port(&mut world, leader, "MSET {t}k old {t}other old; WAIT 2 0"), "OK; 2");
     world.hold(leader, TaskKind::Send, true);
+    leave_to_sync(&mut world, leader, "t");
     (world, leader)
 }
 

@@ -218,13 +218,13 @@ fn a_leader_shows_a_write_of_another_port_or_cell_only_once_a_second_home_has_it
         let leader = leader_among(&mut world, &CORES, "k");
         world.cut(FIELD, &others(leader));
         world.pass(SECOND * 15);
-        world.hold(leader, TaskKind::Send, true);
+        others(leader).into_iter().for_each(|home| world.stick_disk(home, true));
         assert_eq!(world.run_at(if is_forwarded { FIELD } else { leader }, "INCR k"), "1");
         let reader = world.connect_to_cluster_port(leader);
         world.send(reader, "GET k");
         world.pass(SECOND / 10);
         assert_eq!(world.take(reader), "");
-        world.hold(leader, TaskKind::Send, false);
+        others(leader).into_iter().for_each(|home| world.stick_disk(home, false));
         assert_eq!(world.receive(reader, 1), "1");
     }
 }
@@ -234,7 +234,7 @@ fn the_ordinary_port_waits_for_no_second_home() {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");
     let (cluster_client, client) = (world.connect_to_cluster_port(leader), world.connect(leader));
-    world.hold(leader, TaskKind::Send, true);
+    others(leader).into_iter().for_each(|home| world.stick_disk(home, true));
     world.send(cluster_client, "INCR k");
     world.send(client, "INCR k; MULTI; INCR k; EXEC; MESH ONCE t INCR k; GET k");
     world.pass(STEP * 2);
