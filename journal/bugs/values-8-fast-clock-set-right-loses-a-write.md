@@ -25,6 +25,9 @@ A ship that links could mend its deadlines. That is the second option here, and 
 | Hide by the earlier guess, and set deadlines by the later. | Nothing is lost. But a clock that is still an hour fast, the likelier case, makes each `EX 6` last an hour. |
 | Once the true time is known, the cell moves its deadlines on by its lag, and answers no roll call until then. | This would mend it, and a clock that stood still too. A life must then say that its time was relative, or `EXPIREAT` moves as well. It also needs a walk of the whole store that survives restarts. |
 
+The second was worked out further, and still not built. A new value of a life's form would mark it for no bytes, and capping the time in its reports would hold roll calls back. But the walk is paced, so on a full ship each key shows
+as expired until its turn comes, and a short life is over before that. And a new life would also take the writes that have merged since, so a key with any of those must be passed over.
+
 **The notice.** `MESH STATUS` has `time_source`, which is `guessed` from a reboot until core cells have agreed on the time, and then `time_guess_lag_ms`, which says how far off the guess was.
 
 **Test.** The mesh's `clocks::a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it` shows the notice.

@@ -162,3 +162,21 @@ fn a_decision_carries_the_keys_of_all_the_transactions_that_wrote_to_its_own() {
 fn a_decision_carries_no_halves_of_over_a_thousand_transactions() {
     assert_eq!(jobs_and_their_keys_after_a_pop(1100), ["OK; 1100; 1100"; 2], "a transaction is torn");
 }
+
+#[test]
+fn a_home_that_asks_for_a_decision_takes_no_half_of_a_transaction_for_its_result() {
+    let (mut world, client) = queue(&["old".into()]);
+    let [first, asker] = homes_of(&world, "{t}");
+    let asking = world.connect(asker);
+    world.hold(asker, TaskKind::Receive, true);
+    world.send(asking, "LPOP {t}q");
+    world.pass(SECOND / 20);
+    world.hold(first, TaskKind::Send, true);
+    world.run(client, "MULTI; RPUSH {t}q job; RPUSH {t}log job; EXEC");
+    assert_eq!(world.receive(asking, 1), "old");
+    world.hold(asker, TaskKind::Receive, false);
+    world.crash(first);
+    world.pass(SECOND * 20);
+    let [jobs, logged] = ["{t}q", "{t}log"].map(|it| world.run_at(asker, &format!("MESH READS LOCAL; LLEN {it}")));
+    assert_eq!(jobs, logged, "a transaction is torn");
+}
