@@ -7,7 +7,7 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_ahead::{Neighbor, ReadAhead};
-use cellmesh_crdt::{CellId, Knowledge, Now};
+use cellmesh_crdt::{CellId, Knowledge, Now, planted};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::Fleet;
 use cellmesh_mesh::ProposalError;
@@ -169,6 +169,7 @@ impl World {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
         let transmits = process.service.poll(&process.surroundings.waker(Task::Route), now);
+        assert_eq!(transmits.broken, [], "cell {cell} refused forwarded answers");
         for (connection, message) in transmits.messages {
             let is_apart = self.limits.parts_streams && Direction::of(&message) == Ok(Direction::Asks(0));
             self.send_over(
@@ -310,12 +311,15 @@ impl World {
 
     pub(crate) fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
+        // Where streams run apart there are several threads, and one may find the router locked.
+        planted::contend(self.limits.parts_streams && message.len().is_multiple_of(2));
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {
             Direction::ShortenedAnswers => unreachable!("no simulated link is thin enough"),
             Direction::Answers => process.service.handle_answers(&name, message, now),
             Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message, now),
         });
+        planted::contend(false);
         handled.unwrap_or_else(|error| panic!("cell {cell} refused a forwarded message from cell {peer}: {error}"));
     }
 }

@@ -61,6 +61,8 @@ pub(super) struct LinkForwarder<W> {
     pub last_report: Stamp,
     /// For each range that has been told whole, up to which place in the peer's log.
     dates: HashMap<Stretch, Lsn, foldhash::fast::FixedState>,
+    /// Whether its answers have broken the protocol, so that it is about to be closed.
+    pub is_broken: bool,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
     pub health: Health,
@@ -158,6 +160,7 @@ impl<W: Work> LinkForwarder<W> {
             sent,
             abandoned_count: 0,
             quiet_since: None,
+            is_broken: false,
         }
     }
 

@@ -134,11 +134,20 @@ impl<T> Default for Queue<T> {
 impl<T> Queue<T> {
     /// Takes what has come. `waker` is woken for the next.
     pub fn collect(&self, waker: &Waker) -> Vec<T> {
+        self.wake_for_next(waker);
+        self.take()
+    }
+
+    /// The waker is woken when an item comes while there is none.
+    pub fn wake_for_next(&self, waker: &Waker) {
         let mut contents = self.0.lock();
         if !contents.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
             contents.waker = Some(waker.clone());
         }
-        std::mem::take(&mut contents.items)
+    }
+
+    pub fn take(&self) -> Vec<T> {
+        std::mem::take(&mut self.0.lock().items)
     }
 
     /// Adds items, and wakes the reader unless it has some waiting.

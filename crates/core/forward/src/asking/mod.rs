@@ -1,6 +1,7 @@
 //! The side of a cell that sends its sessions' requests.
 //!
-//! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes.
+//! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes. Nor do links, whose
+//! threads also serve other cells: one that finds it locked leaves its answers for the next call.
 
 mod causes;
 mod check;
@@ -39,14 +40,14 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 pub use causes::{CAUSE_LIFE, Causes};
-use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector, planted};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 pub use check::is_one_key;
 pub use link::LinkFacts;
 use mailbox::Queue;
 pub use mailbox::{Letter, Mailbox, Submission};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use router::Router;
 pub use session::Sectors;
 pub use silence::Lull;
@@ -95,6 +96,8 @@ pub struct Transmits {
     pub has_new_table: bool,
     /// The linked cells that have said since then that they stop. Missing links are then to be dialed again at once.
     pub stopping: Vec<CellId>,
+    /// The links to close, since answers that they had left broke the protocol.
+    pub broken: Vec<(u64, WireError)>,
     /// The uptime at which to poll again, at the latest.
     pub wake_at: Option<Duration>,
 }
@@ -120,10 +123,15 @@ impl Census {
     }
 }
 
+/// A message of answers, with its sender and the time at which it came.
+type Answers = (CellId, Vec<(wire::Item, Blob)>, Now);
+
 /// One cell's forwarding. All methods may be called from any thread.
 pub struct Forwarder<W> {
     router: Mutex<Router<W>>,
     letters: Queue<Letter<W>>,
+    /// They are taken before anything else is done to the router, so events keep their order.
+    left_answers: Queue<Answers>,
     /// Those of walks come second.
     own_asks: [Queue<Vec<u8>>; 2],
     census: Arc<Census>,
@@ -134,7 +142,7 @@ impl<W: Work> Forwarder<W> {
     pub fn new(setup: Setup, targets: Targets) -> Self {
         let census = Arc::new(Census { causes: setup.causes.clone(), ..Census::default() });
         let router = Mutex::new(Router::new(setup, targets, census.clone()));
-        Self { router, letters: Queue::default(), own_asks: Default::default(), census }
+        Self { router, letters: Queue::default(), left_answers: Queue::default(), own_asks: Default::default(), census }
     }
 
     /// Names a new session.
@@ -274,13 +282,18 @@ impl<W: Work> Forwarder<W> {
     /// Takes a message of answers, from a peer or this cell's own replica. After an error the link must be closed.
     pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
         let items = wire::read_answers(message)?;
+        let Some(router) = self.router.try_lock().filter(|_| !planted::is_contended()) else {
+            self.left_answers.deliver(vec![(peer.clone(), items, now)]);
+            return Ok(());
+        };
         // The answered requests are freed outside the lock.
         let mut answered = Vec::with_capacity(items.len());
-        self.with_router(now, |router| router.handle_answers(peer, items, &mut answered, now))
+        self.with_locked(router, now, |router| router.handle_answers(peer, items, &mut answered, now))
     }
 
     /// Routes the connections' requests, runs the timers, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
+        self.left_answers.wake_for_next(waker);
         let mut transmits = self.with_router(now, |router| router.poll(self.letters.collect(waker), waker, now));
         for (_, message) in transmits.messages.extract_if(.., |(link, _)| *link == link::OWN_LINK) {
             let is_walk = Direction::of(&message) == Ok(Direction::Asks(wire::WALK_STREAM));
@@ -295,9 +308,18 @@ impl<W: Work> Forwarder<W> {
         self.own_asks[usize::from(of_walks)].collect(waker)
     }
 
-    /// Threads are woken only once the router is unlocked, or they would wake just to wait for it.
     fn with_router<R>(&self, now: Now, work: impl FnOnce(&mut Router<W>) -> R) -> R {
-        let mut router = self.router.lock();
+        self.with_locked(self.router.lock(), now, work)
+    }
+
+    /// Threads are woken only once the router is unlocked, or they would wake just to wait for it.
+    fn with_locked<R>(&self, mut router: MutexGuard<Router<W>>, now: Now, work: impl FnOnce(&mut Router<W>) -> R) -> R {
+        let mut answered = Vec::new();
+        for (peer, items, came_at) in self.left_answers.take() {
+            if let Err(error) = router.handle_answers(&peer, items, &mut answered, came_at) {
+                router.note_broken(&peer, error);
+            }
+        }
         let result = work(&mut router);
         let (driver, deliveries) = router.finish(now);
         drop(router);

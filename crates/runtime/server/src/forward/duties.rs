@@ -41,6 +41,9 @@ impl Duty for Dispatch {
         for (id, message) in transmits.messages {
             links.get(&id).map(|streams| streams.link.send(Lane::Forward, message));
         }
+        for (id, error) in transmits.broken {
+            links.get(&id).inspect(|streams| streams.link.close(error));
+        }
         drop(links);
         if let Some(wanted) = transmits.wanted {
             self.wants.retain(|cell, _| wanted.contains(cell));

@@ -52,6 +52,8 @@ pub(super) struct Router<W> {
     stopping: BTreeSet<PeerIndex>,
     /// Those that the driver has yet to be told of.
     newly_stopping: Vec<CellId>,
+    /// The links whose answers have broken the protocol, until the driver is told. Nothing more of theirs is believed.
+    broken: Vec<(u64, WireError)>,
     /// The linked cells that have fallen silent.
     silent: BTreeSet<PeerIndex>,
     driver: Option<Waker>,
@@ -79,6 +81,7 @@ impl<W: Work> Router<W> {
             stopping,
             newly_stopping: Vec::new(),
             stirred: BTreeSet::new(),
+            broken: Vec::new(),
             silent: BTreeSet::new(),
             driver,
             needs_driver,
@@ -135,6 +138,14 @@ impl<W: Work> Router<W> {
         all.collect()
     }
 
+    pub fn note_broken(&mut self, cell: &CellId, error: WireError) {
+        let peer = self.peers.index_of(cell);
+        if let Some(link) = self.peers.any_link(peer) {
+            (link.is_broken, self.needs_driver) = (true, true);
+            self.broken.push((link.facts.id, error));
+        }
+    }
+
     pub fn handle_answers(
         &mut self,
         cell: &CellId,
@@ -144,7 +155,7 @@ impl<W: Work> Router<W> {
     ) -> Result<(), WireError> {
         let (peer, mut result) = (self.peers.index_of(cell), Ok(()));
         for (item, reply) in items {
-            let Some(link) = self.peers.any_link(peer).filter(|_| result.is_ok()) else { break };
+            let Some(link) = self.peers.any_link(peer).filter(|link| result.is_ok() && !link.is_broken) else { break };
             result = match item {
                 Item::RequestBytesMax(bytes) => {
                     link.request_bytes_max = Some(bytes);
@@ -550,6 +561,7 @@ impl<W: Work> Router<W> {
         self.follow_suspects();
         let mut transmits = self.peers.transmit(now.uptime);
         self.follow_targets(&mut transmits);
+        transmits.broken = std::mem::take(&mut self.broken);
         let log_at = (self.peers.targets.is_awaited() && self.sessions.has_waiting()).then_some(now.uptime + LOG_PAUSE);
         transmits.wake_at =
             [transmits.wake_at, log_at, self.peers.looks_for_late_at, self.is_waiting().then_some(self.next_look)]
