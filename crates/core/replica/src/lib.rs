@@ -68,6 +68,7 @@ mod undo;
 mod upgrade;
 mod vouchers;
 mod waiters;
+mod watched_units;
 mod write_back;
 
 use std::ops::RangeInclusive;

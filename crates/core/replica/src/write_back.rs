@@ -13,6 +13,7 @@ use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
 use crate::store::meta::Foundation;
 use crate::store::{Batch, row_key};
+use crate::watched_units::WatchedUnits;
 use crate::{Lsn, Refusal, Replica, StorageError};
 
 /// An ended epoch, encoded.
@@ -36,12 +37,13 @@ pub(crate) struct WriteBacks {
     pub was_flushed: AtomicBool,
     pub audit: Audit,
     foundation: Mutex<Foundation>,
+    pub watched: Mutex<Option<WatchedUnits>>,
 }
 
 impl WriteBacks {
     pub fn new(actor: Actor) -> Self {
-        let (unstored_cut, ingested_journals, trimming, was_flushed, foundation) = Default::default();
-        Self { unstored_cut, ingested_journals, trimming, was_flushed, audit: Audit::new(actor), foundation }
+        let (unstored_cut, ingested_journals, trimming, was_flushed, foundation, watched) = Default::default();
+        Self { unstored_cut, ingested_journals, trimming, was_flushed, audit: Audit::new(actor), foundation, watched }
     }
 }
 
@@ -148,6 +150,7 @@ impl Replica {
         drop((tail, notes, knowledge, shards));
 
         let mut batch = self.cache.write_cut();
+        self.show_watched_units(&batch).map_err(|error| self.health.read_failed(error))?;
         let notes = self.notes.lock().cut.clone();
         notes.write(&mut batch);
         ended_lots.into_iter().for_each(|lot| lot.write(&mut batch));

@@ -90,6 +90,7 @@ fn limits(horizon: Duration) -> Limits {
             units_per_step: 1,
             step_pause: PASS_PAUSE,
             survey_step_pause: at_once,
+            walked_bytes_max: u64::MAX,
             spared_bytes: 0,
         },
         ..Config::default()

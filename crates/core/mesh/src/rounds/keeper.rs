@@ -8,6 +8,7 @@ use cellmesh_replica::Refusal;
 use itertools::Itertools;
 
 use super::RoundStatus;
+use super::calendar::Calendar;
 use super::pass::{Pass, Work, begin_pass};
 use super::progress::{Progress, SavedRounds};
 use super::reports::{Report, Reports};
@@ -94,7 +95,8 @@ impl Keeper {
     ) -> Option<(Claim, RoundStep)> {
         self.follow_map(range, local);
         if !catch_up.serves(range.stretch) {
-            (self.step, self.surveys.pass) = (Step::Resting, None);
+            self.step = Step::Resting;
+            self.surveys.give_up_pass();
             return None;
         }
         self.count_wait(local);
@@ -104,7 +106,7 @@ impl Keeper {
         });
         match self.step {
             // A survey must not judge closings by numbers that a round is changing.
-            Step::Passing(_) => self.surveys.pass = None,
+            Step::Passing(_) => self.surveys.give_up_pass(),
             _ => self.surveys.survey(range, local),
         }
         let step = step.or_else(|| announce_call(&mut self.step, range, local))?;
@@ -241,7 +243,7 @@ impl Keeper {
     pub fn end_pass(&mut self, pass: Pass, local: &mut Local) {
         match (&pass.work, &mut self.progress) {
             (Work::Survey | Work::Expire(_), _) => {
-                if !pass.findings.needs_old_closings && !pass.findings.is_partial {
+                if !pass.findings.needs_old_closings && !pass.findings.is_partial && pass.places.is_none() {
                     // If this is refused, a later survey does it.
                     let _ = local.replica.sum_up_closings(&self.stretch.positions(), &pass.findings.known);
                 }
@@ -315,7 +317,7 @@ fn reported<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Knowledge> {
     reports.map(|report| &report.known).dedup().cloned().collect()
 }
 
-pub(super) fn begin_keeping(range: &Range, saved: &SavedRounds, local: &Local) -> Keeper {
+pub(super) fn begin_keeping(range: &Range, saved: &SavedRounds, calendar: &Calendar, local: &Local) -> Keeper {
     Keeper {
         stretch: range.stretch,
         progress: saved.of(range),
@@ -323,7 +325,7 @@ pub(super) fn begin_keeping(range: &Range, saved: &SavedRounds, local: &Local) -
         waiting_since: local.now.uptime,
         next_round_at: local.started_at + local.config.rounds.rest,
         reviewed_round: None,
-        surveys: Surveys::new(local.now.uptime + local.config.rounds.survey_gap),
+        surveys: Surveys::new(local.now.uptime + local.config.rounds.survey_gap, calendar.clone()),
     }
 }
 

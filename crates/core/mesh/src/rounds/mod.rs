@@ -21,6 +21,7 @@
 //! next round does the work.
 
 mod absent;
+mod calendar;
 mod exposure;
 mod keeper;
 mod pass;
@@ -35,6 +36,7 @@ use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Change, Stretch};
 
 use self::absent::Losses;
+use self::calendar::Calendar;
 use self::exposure::Exposure;
 pub use self::exposure::note_courier_file;
 use self::keeper::{Keeper, begin_keeping};
@@ -49,6 +51,8 @@ use crate::local::Local;
 use crate::message::Bundle;
 use crate::proposals::{Origin, Proposals};
 use crate::stock::Stock;
+
+const CALENDAR_REVIEWS_PER_GAP: u32 = 6;
 
 /// The waits and limits of collection.
 #[derive(Clone, Debug)]
@@ -67,6 +71,8 @@ pub struct RoundsConfig {
     pub step_pause: Duration,
     /// The pause after a step of a survey, which nothing waits for.
     pub survey_step_pause: Duration,
+    /// A store with more rows than this finds its expired keys by a calendar, and not only by walks.
+    pub walked_bytes_max: u64,
     /// How much of a range's expired keys waits for a dark cell that never had them, and may have made their like.
     /// A large range keeps a share of its size instead.
     pub spared_bytes: usize,
@@ -84,6 +90,7 @@ impl RoundsConfig {
             units_per_step: 1_024,
             step_pause: Duration::from_millis(10),
             survey_step_pause: (horizon / 1_000).min(Duration::from_millis(100)),
+            walked_bytes_max: 16 << 20,
             spared_bytes: 1 << 20,
         }
     }
@@ -116,6 +123,8 @@ pub(crate) struct Collection {
     exposure: Exposure,
     losses: Losses,
     pace: Pace,
+    calendar: Calendar,
+    calendar_reviewed_at: Duration,
     next_proposal_at: Duration,
     pub status: Vec<RoundStatus>,
 }
@@ -129,6 +138,8 @@ impl Collection {
             exposure: Exposure::at_start(replica),
             losses: Losses::read(replica)?,
             pace: Pace::default(),
+            calendar: Calendar::default(),
+            calendar_reviewed_at: Duration::ZERO,
             next_proposal_at: Duration::ZERO,
             status: Vec::new(),
         })
@@ -183,13 +194,20 @@ impl Collection {
             let range = map.range_at(stretch.start);
             if local.is_core() && map.keeper(range) == Some(local.name()) {
                 let same = earlier.remove(&stretch.start).filter(|keeper| keeper.stretch == stretch);
-                let mut keeper = same.unwrap_or_else(|| begin_keeping(range, &self.saved, local));
+                let mut keeper = same.unwrap_or_else(|| begin_keeping(range, &self.saved, &self.calendar, local));
                 steps.extend(keeper.keep(range, catch_up, &self.reports, roster, local));
                 if let Some(pass) = keeper.surveys.pass.as_mut().filter(|pass| pass.waits_for_absent()) {
                     pass.absent = Some(self.losses.absent(&map, range, &self.reports, local));
                 }
                 keepers.insert(stretch.start, keeper);
             }
+        }
+        if local.now.uptime >= self.calendar_reviewed_at + local.config.rounds.survey_gap / CALENDAR_REVIEWS_PER_GAP
+            && !keepers.is_empty()
+        {
+            let is_kept = |at| keepers.range(..=at).next_back().is_some_and(|(_, keeper)| keeper.stretch.contains(at));
+            self.calendar.review(is_kept, local);
+            self.calendar_reviewed_at = local.now.uptime;
         }
         self.pace.step(&mut keepers, local);
         self.saved.save(keepers.values().filter_map(|keeper| keeper.progress.as_ref()), local);

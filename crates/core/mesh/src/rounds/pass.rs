@@ -15,6 +15,7 @@ use cellmesh_types::{
 };
 
 use super::absent::Absent;
+use super::calendar::Calendar;
 use super::keeper::{Keeper, Step};
 use super::surveys::Settlement;
 use crate::local::Local;
@@ -22,6 +23,9 @@ use crate::local::Local;
 /// Deleting a key pays for passing this many units without a pause. Clients set the pace of that work, and it must
 /// keep up with them.
 const FREE_UNITS_PER_DELETION: usize = 4;
+
+/// Finding a key's row counts as passing this many units.
+const UNITS_PER_PLACE: usize = 8;
 
 /// The expired keys that wait for a dark cell which never had them may take one part in this many of their range.
 const SPARED_SHARE: u64 = 16;
@@ -58,6 +62,13 @@ pub(super) struct Findings {
     pub is_partial: bool,
 }
 
+impl Findings {
+    pub fn take_deadlines_of(&mut self, other: &Self) {
+        earliest(&mut self.deadline_ms, other.deadline_ms);
+        self.has_waiting_keys |= other.has_waiting_keys;
+    }
+}
+
 pub(super) struct Pass {
     pub work: Work,
     pub findings: Findings,
@@ -67,7 +78,7 @@ pub(super) struct Pass {
     pub units: usize,
     pub deletions: usize,
     /// The size of the expired keys that it has left only because a dark cell may have made one of the same name.
-    spared_bytes: usize,
+    pub spared_bytes: usize,
     spared_bytes_max: usize,
     /// How many such keys it has deleted all the same.
     given_up_keys: u64,
@@ -75,6 +86,10 @@ pub(super) struct Pass {
     stepped_at: Option<Duration>,
     /// What is left to walk.
     rest: Span,
+    /// If it keeps to some positions, those that come after that, the last first.
+    pub places: Option<Vec<Position>>,
+    /// It takes the deadlines that it has room for off the findings.
+    pub calendar: Option<Calendar>,
     /// The last unit of deadlines that was passed, with its key.
     expiry: Option<(Blob, Unit)>,
     /// The deadlines or erasures whose members are being deleted in steps, and where the next step starts.
@@ -160,11 +175,26 @@ impl Pass {
         matches!(self.work, Work::Expire(_)) && self.absent.is_none()
     }
 
+    /// Has it visit only these positions, which are in order. So much is spared in the range already.
+    pub fn keep_to(&mut self, places: &[Position], spared_bytes: usize) {
+        (self.places, self.spared_bytes) = (Some(places.iter().rev().copied().collect()), spared_bytes);
+        self.go_to_next_place();
+    }
+
+    fn go_to_next_place(&mut self) {
+        if let Some(place) = self.places.as_mut().and_then(Vec::pop) {
+            (self.rest, self.units) = (Border::around(place..=place), self.units + UNITS_PER_PLACE);
+        }
+    }
+
     /// Returns for how many units it must pause.
     fn step_pass(&mut self, local: &Local) -> Result<usize, Refusal> {
         let (units_before, deletions_before) = (self.units, self.deletions);
         loop {
             self.pass_units(local)?;
+            if self.rest.is_empty() {
+                self.go_to_next_place();
+            }
             let (units, deletions) = (self.units - units_before, self.deletions - deletions_before);
             let charged =
                 units.saturating_sub(deletions * FREE_UNITS_PER_DELETION).max(units / FREE_UNITS_PER_DELETION);
@@ -260,6 +290,11 @@ impl Pass {
                 self.given_up_keys += u64::from(has_deleted && exposed.is_some());
             }
         }
+        if let Some(calendar) = &self.calendar {
+            // One that a settlement has not freed is left to the walks.
+            let is_new = |at_ms| at_ms >= self.settled_ms;
+            next_ms.take_if(|at_ms| is_new(*at_ms) && calendar.note(stored.position, *at_ms));
+        }
         if let Some(at_ms) = next_ms.filter(|at_ms| *at_ms < self.settled_ms) {
             self.findings.has_waiting_keys = true;
             next_ms = Some(at_ms.saturating_add(horizon_ms)).filter(|at_ms| *at_ms >= self.settled_ms);
@@ -322,6 +357,8 @@ pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Loc
         settled_ms,
         stepped_at,
         rest,
+        places: None,
+        calendar: None,
         expiry,
         next_member,
     })

@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Knowledge;
+use cellmesh_crdt::{Knowledge, probe};
 use cellmesh_map::Range;
 
 use super::RoundsConfig;
+use super::calendar::Calendar;
 use super::pass::{Findings, Pass, Work, begin_pass};
 use crate::local::Local;
 
@@ -31,6 +32,14 @@ pub(super) struct Settlement {
 
 pub(super) struct Surveys {
     pub pass: Option<Box<Pass>>,
+    /// A survey that waits for a pass over the calendar's keys.
+    suspended: Option<Box<Pass>>,
+    calendar: Calendar,
+    /// Whether that had keys that were due, when it was last looked at.
+    has_noted_keys: bool,
+    next_look_at: Duration,
+    /// The size of the keys that wait for a dark cell within its share, since the last walk over all.
+    spared_bytes: usize,
     /// What the last one found.
     pub findings: Option<Findings>,
     next_at: Duration,
@@ -46,9 +55,14 @@ pub(super) struct Surveys {
 }
 
 impl Surveys {
-    pub fn new(first_at: Duration) -> Self {
+    pub fn new(first_at: Duration, calendar: Calendar) -> Self {
         Self {
             pass: None,
+            suspended: None,
+            calendar,
+            has_noted_keys: false,
+            next_look_at: first_at,
+            spared_bytes: 0,
             findings: None,
             next_at: first_at,
             next_call_at: Duration::ZERO,
@@ -60,8 +74,23 @@ impl Surveys {
         }
     }
 
+    /// The keys that it has taken from the calendar are left to the next walk, which a change of the range brings.
+    pub fn give_up_pass(&mut self) {
+        if self.pass.take().is_some_and(|pass| pass.places.is_some()) {
+            self.findings.iter_mut().for_each(|findings| findings.is_partial = true);
+        }
+        self.suspended = None;
+    }
+
     pub fn end(&mut self, pass: Pass, uptime: Duration, config: &RoundsConfig) {
+        if pass.places.is_some() {
+            (self.pass, self.spared_bytes) = (self.suspended.take(), pass.spared_bytes);
+            // The keys that it could not delete are left to the walks, which know when to try again.
+            let walks = self.pass.iter_mut().map(|survey| &mut survey.findings).chain(&mut self.findings);
+            return walks.for_each(|findings| findings.take_deadlines_of(&pass.findings));
+        }
         if let Work::Expire(settlement) = &pass.work {
+            self.spared_bytes = pass.spared_bytes;
             // A replica's clock may be far behind, so that keys which are due here cannot be settled yet.
             let is_in_vain = pass.deletions == 0 && settlement.exposed.is_none();
             self.gaps_per_call = if is_in_vain { (self.gaps_per_call * 2).min(GAPS_PER_CALL_MAX) } else { 1 };
@@ -82,6 +111,11 @@ impl Surveys {
 
     /// Begins a survey, if one is due and the range has changed since the last.
     pub fn survey(&mut self, range: &Range, local: &mut Local) {
+        if self.calendar.is_in_use() && local.has_passed(self.next_look_at) {
+            self.next_look_at = local.now.uptime + local.config.rounds.survey_gap / BUSY_WALKS_PER_GAP;
+            self.has_noted_keys = self.calendar.has_due(range.stretch, local.now.unix_ms);
+            local.wake_by(if self.has_noted_keys { local.now.uptime } else { self.next_look_at });
+        }
         if self.pass.is_some() || !local.has_passed(self.next_at) {
             return;
         }
@@ -89,7 +123,7 @@ impl Surveys {
         local.wake_by(self.next_at);
         let known = local.replica.published().knowledge.within(&range.span());
         if self.findings.as_ref().is_none_or(|findings| findings.known != known || findings.is_partial) {
-            self.pass = Some(begin_pass(range, Work::Survey, self.settled_ms, local));
+            self.pass = Some(self.begin(range, Work::Survey, self.settled_ms, local));
         }
     }
 
@@ -101,7 +135,8 @@ impl Surveys {
         let deadline_ms = self.findings.as_ref().and_then(|findings| findings.deadline_ms);
         let is_untried = deadline_ms.is_some_and(|at_ms| (self.tried_ms..local.now.unix_ms).contains(&at_ms));
         let call_at = if is_untried { self.next_call_at } else { self.next_call_at.max(self.next_retry_at) };
-        let wants = is_due && !is_deleting && local.has_passed(call_at);
+        let call_at = if self.has_noted_keys { self.next_call_at } else { call_at };
+        let wants = (is_due || self.has_noted_keys) && !is_deleting && local.has_passed(call_at);
         if wants {
             self.next_call_at = local.now.uptime + local.config.rounds.survey_gap;
         }
@@ -112,8 +147,26 @@ impl Surveys {
     pub fn settle(&mut self, range: &Range, settlement: Settlement, local: &Local) {
         if self.has_expired_keys(local) || (self.has_waiting_keys() && settlement.exposed.is_none()) {
             (self.settled_ms, self.tried_ms) = (settlement.before_ms, local.now.unix_ms);
-            self.pass = Some(begin_pass(range, Work::Expire(settlement), self.settled_ms, local));
+            // It meets the calendar's keys too.
+            self.calendar.take_due(range.stretch, self.settled_ms);
+            (self.pass, self.suspended) =
+                (Some(self.begin(range, Work::Expire(settlement), self.settled_ms, local)), None);
+        } else if self.pass.as_ref().is_none_or(|pass| pass.work == Work::Survey)
+            && let places @ [_, ..] = &self.calendar.take_due(range.stretch, settlement.before_ms)[..]
+        {
+            probe!("rounds: expired keys were found in the calendar");
+            let before_ms = settlement.before_ms;
+            let mut pass = self.begin(range, Work::Expire(settlement), before_ms, local);
+            pass.keep_to(places, self.spared_bytes);
+            self.suspended = self.pass.replace(pass);
         }
+        self.has_noted_keys = false;
+    }
+
+    fn begin(&self, range: &Range, work: Work, settled_ms: u64, local: &Local) -> Box<Pass> {
+        let mut pass = begin_pass(range, work, settled_ms, local);
+        pass.calendar = Some(self.calendar.clone());
+        pass
     }
 
     fn has_expired_keys(&self, local: &Local) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, CellId, Frame, Key, KeyDelta, Position, Vector};
-use cellmesh_map::Change;
+use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Source};
@@ -272,5 +272,56 @@ fn a_replica_that_reported_before_a_deadline_had_reached_it_can_still_overrule_t
         let read = |keys: &mut [&mut dyn Key]| Command::find(args[0]).unwrap().run(&args, keys);
         let found = world.cell("c0").replica.execute(&[KEY], Access::Read, now, |keys, _| read(keys));
         assert_eq!(found.unwrap().value, 1.into(), "started anew: {starts_anew}");
+    }
+}
+
+/// One core cell, whose store counts as large and takes most of an hour to walk.
+fn with_large_store(fields: &[CellSpec], cache_bytes: usize) -> World {
+    let mut world = World::new(1, 1, fields);
+    world.limits.replica.cache_bytes = cache_bytes;
+    let rounds = &mut world.limits.mesh.as_mut().unwrap().rounds;
+    (rounds.walked_bytes_max, rounds.units_per_step) = (10_000, 10);
+    (rounds.step_pause, rounds.survey_step_pause) = (Duration::from_secs(5), Duration::from_secs(10));
+    world.restart("c0");
+    world.settle();
+    (0..3000).for_each(|number| run(&mut world, "c0", [b"SET", format!("{{east}}{number}").as_bytes(), b"text"]));
+    world.run_for(Duration::from_mins(2));
+    world
+}
+
+fn leases(count: usize) -> Vec<Vec<u8>> {
+    (0..count).map(|number| format!("{{east}}lease:{number}").into_bytes()).collect()
+}
+
+#[test]
+fn expired_keys_of_a_large_store_wait_for_no_walk() {
+    let mut world = with_large_store(&[], 1 << 20);
+    for _ in 0..2 {
+        leases(5).iter().for_each(|key| set_for_a_second(&mut world, "c0", key));
+        set_for_a_second(&mut world, "c0", KEY);
+        run(&mut world, "c0", [b"EXPIRE", KEY, b"100000"]);
+        world.run_for(Duration::from_secs(150));
+        assert!(leases(5).iter().all(|key| deadlines(&mut world, "c0", key).is_none()));
+        assert!(deadlines(&mut world, "c0", KEY).is_some());
+    }
+}
+
+#[test]
+fn expired_keys_that_the_calendar_lacks_or_that_a_dark_cell_holds_up_are_deleted_in_the_end() {
+    for (cache_bytes, restarts, is_dark) in [(1024, false, false), (1 << 20, true, false), (1 << 20, false, true)] {
+        let mut world = with_large_store(&[field("ship", &["{east}"])], cache_bytes);
+        let keys = leases(5);
+        keys.iter().for_each(|key| set_for_a_second(&mut world, "c0", key));
+        world.settle();
+        if restarts {
+            world.restart("c0");
+        } else if is_dark {
+            world.dark.insert("ship".into());
+            world.run_for(Duration::from_mins(5));
+            assert!(keys.iter().all(|key| deadlines(&mut world, "c0", key).is_some()));
+            world.dark.clear();
+        }
+        world.run_for(Duration::from_mins(90));
+        assert!(keys.iter().all(|key| deadlines(&mut world, "c0", key).is_none()), "{restarts} {is_dark}");
     }
 }

@@ -254,6 +254,12 @@ impl RowCodec {
         head.first() == Some(&SPLIT)
     }
 
+    /// Whether this may be the head row of a small key whose first unit has this name.
+    #[inline]
+    pub fn starts_with_unit(value: &[u8], name: &[u8]) -> bool {
+        value.strip_prefix(&[WHOLE]).is_some_and(|units| RowReader::new(units).name() == Some(name))
+    }
+
     pub fn decode_head(&self, mut value: &[u8]) -> Result<Head, StorageError> {
         match take(&mut value)? {
             SPLIT => Ok(Head::Split { units: take(&mut value)? }),
