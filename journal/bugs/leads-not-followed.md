@@ -20,7 +20,7 @@ Each row is one run. There was no ship, and no BullMQ.
 | --- | --- |
 | An RQ worker's connection was closed when another depot was killed, and its job stayed `queued`. | [deciding-11](deciding-11-plain-pops-that-lose-their-answers.md): a lost `BLPOP` closed its connection. The same outcome came on 0.7.0, and not with returns. |
 | With kills and pauses, 2 of 321 chords never finished, each for want of one part. | Most likely the same, by the second column. If that part had run, it is the next case. |
-| **Open:** a chord whose parts have all run never finishes. | The workers' logs of both programs show `UNCERTAIN` and `BEHIND`, also in the transaction that joins a part. Celery does not send that again, and fails the chord or leaves it. The errors are true. They were not matched to the chords one by one. |
+| A chord whose parts have all run never finishes. | [chords-1](chords-1-an-uncertain-join.md). |
 | In that run of 321 chords, 2 tasks ran twice. | Not traced. No task ran twice here. |
 | A Celery client at a ship never heard of a chord that had run. | Not traced. A lost message would explain it, such as [P74](P74-messages-go-with-their-client.md) or [causes-2](causes-2-messages-after-many-writes.md). |
 | Behind a backlog, one or two of BullMQ's delayed jobs ran twice. | Not traced. [cclients-7](found-cclients-7-a-finished-job-is-marked-failed.md) fits: a refused script leaves a finished job to be retried or found stalled. |

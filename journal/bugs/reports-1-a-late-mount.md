@@ -35,7 +35,8 @@ so the cell goes on only to files that are all older than its start. In doubt it
 Marked: `displaced::a_cell_that_is_still_refilling_shows_its_handovers_writes_or_refuses`.
 After a lazy unmount, messages name the opened folder as `/`, which is all that the kernel tells.
 Writes to a range that was released while the ship was dark stay in the handover, since the new disk never takes that range. `handovers_waiting` shows it, and `MESH HOLD` delivers them.
-A cell that is killed while it is displaced leaves no handover. The writes stay in the old folder, and the core lists that disk as lost.
+A kill used to leave no handover at all, however long the cell had been displaced. The cell now renews one after each look that finds new writes, with a fifth of its time at most.
+The writes since the last stay in the old folder, and the core lists that disk as lost (marked: `displaced::and_its_last_ones`). To close that, each reply would have to wait for a look at the path and for a second folder's sync.
 A handover has the receipts of tokens but not their saved replies, so a repeat gets `UNCERTAIN`, as after a new disk.
 
 Tests: `cells/displaced.rs`.

@@ -147,6 +147,50 @@ async fn the_data_of_another_cell_is_left_alone_and_a_stop_says_where_unsent_wri
     Ok(())
 }
 
+/// The dark ship gets an empty folder, adds 10 and is killed. Returns what the depot has once both are linked again.
+async fn sum_after_a_kill(awaits_handover: bool) -> Result<String> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(&cluster, SHIP, "INCRBY crates 1").await?;
+    let data = cluster.folder(SHIP).join("data");
+    fs::rename(&data, cluster.folder("aside"))?;
+    fs::create_dir(&data)?;
+    let has_renewed = async |before: &BTreeMap<PathBuf, Vec<u8>>| {
+        let mut files = content(&data)?;
+        files.retain(|file, _| file.extension().is_some_and(|it| it == "handover"));
+        ensure!(files != *before);
+        Ok(files)
+    };
+    let first = cluster.wait_for("a handover", async || has_renewed(&BTreeMap::new()).await).await?;
+    run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
+    if awaits_handover {
+        cluster.wait_for("the next handover", async || has_renewed(&first).await).await?;
+    }
+    cluster.kill(SHIP).await?;
+    if !awaits_handover {
+        // The kill came before the next one.
+        first.iter().try_for_each(|(file, bytes)| fs::write(data.join(file), bytes))?;
+    }
+    cluster.serve(SHIP).await?;
+    cluster.relay.heal();
+    wait_for_status(&cluster, "handovers_waiting", 0.into()).await?;
+    cluster.wait_until_caught_up().await?;
+    run_when_ready(&cluster, SHIP, "GET crates").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_displaced_cell_that_is_killed_has_handed_over_its_earlier_writes() -> Result<()> {
+    assert_eq!(sum_after_a_kill(true).await?, "11");
+    Ok(())
+}
+
+/// A known bug: see `journal/bugs/reports-1-a-late-mount.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the last write is hidden")]
+async fn and_its_last_ones() {
+    assert_eq!(sum_after_a_kill(false).await.unwrap(), "11", "the last write is hidden");
+}
+
 /// Gives the dark ship an empty folder in place of its own, and starts it on that.
 async fn swap_for_an_empty_folder(cluster: &Cluster) -> Result<()> {
     let data = cluster.folder(SHIP).join("data");

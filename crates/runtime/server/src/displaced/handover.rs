@@ -38,8 +38,11 @@ impl Handovers {
         writer.write_vouchers(VoucherGiver::new(Tier::Field).give(Claim::all_of(&known), |_, _| false, replica))?;
         let units = state.write(&mut writer, theirs, || Ok(()))?;
         writer.finish()?;
+        let is_first = !to.join(&name).exists();
         persist(file, &to.join(&name))?;
-        tracing::warn!(units, file = named(to.join(name).display()), "left a handover for the next start");
+        if is_first {
+            tracing::warn!(units, file = named(to.join(name).display()), "left a handover for the next start");
+        }
         Ok(())
     }
 

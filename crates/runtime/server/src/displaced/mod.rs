@@ -1,7 +1,7 @@
 //! What a cell does when `data/` comes to name another folder than the one that it runs on, as after a late mount.
 //!
-//! It goes on in the folder that it has opened. The next start will open the other one, so as it ends it leaves a
-//! [handover] there. If that one is its own data, which it had only missed at its start, it starts again at once.
+//! It goes on in the folder that it has opened. The next start will open the other one, so it keeps a
+//! [handover] there, which it renews as it takes writes and as it ends. If that one is its own data, which it had only missed at its start, it starts again at once.
 
 mod handover;
 
@@ -9,12 +9,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_crdt::{CellId, RING, Spans, without};
+use cellmesh_crdt::{CellId, Knowledge, RING, Spans, without};
 use cellmesh_durable::{Pinned, named};
 use cellmesh_settings::CellFolder;
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -27,6 +28,11 @@ use crate::{Archive, MeshHandle, Syncer, unsent};
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// A handover that cannot be merged yet is tried again after twice the last pause, up to this.
 const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+/// A handover is written whole each time, so the next waits this many times as long as the last took.
+const REST_FACTOR: u32 = 4;
+
+/// A folder's device and inode.
+type Identity = (u64, u64);
 
 pub(crate) struct Displacement {
     folder: CellFolder,
@@ -37,6 +43,8 @@ pub(crate) struct Displacement {
     started: SystemTime,
     is_seen: AtomicBool,
     handovers_waiting: AtomicUsize,
+    /// What the last handover had, and the folder that got it. It is locked while one is written, or an older could replace it.
+    handed: Mutex<Option<(Knowledge, Option<Identity>)>>,
 }
 
 impl Displacement {
@@ -58,6 +66,7 @@ impl Displacement {
             started,
             is_seen: false.into(),
             handovers_waiting: 0.into(),
+            handed: Mutex::default(),
         });
         if this.clone().merge_handovers().await? > 0 {
             tokio::spawn(this.clone().merge_later(mesh.clone()));
@@ -118,11 +127,17 @@ impl Displacement {
                 Ok((true, _)) => return,
                 looked => judged = looked.ok().and_then(|(_, judged)| judged),
             }
+            if self.is_seen() {
+                let (this, began) = (self.clone(), Instant::now());
+                // The look has logged what stands in the way, and a stop says so again.
+                drop(spawn_blocking(move || this.renew_handover()).await);
+                tokio::time::sleep(began.elapsed() * REST_FACTOR).await;
+            }
         }
     }
 
     /// `judged` is the identity of the last folder that was found wanting. A pin would keep it from being unmounted.
-    fn look(&self, judged: &mut Option<(u64, u64)>) -> bool {
+    fn look(&self, judged: &mut Option<Identity>) -> bool {
         let is_displaced = self.is_displaced();
         if !self.is_seen.swap(is_displaced, Ordering::Relaxed) && is_displaced {
             tracing::error!(
@@ -130,7 +145,7 @@ impl Displacement {
                 "data/ or a folder in it is no longer the one that this cell has opened; it goes on in the one that it opened"
             );
         }
-        let found = self.folder.next_data_path().metadata().ok().map(|about| (about.dev(), about.ino()));
+        let found = self.next_identity();
         if !self.folder.is_data_displaced() || std::mem::replace(judged, found) == found {
             return false;
         }
@@ -143,6 +158,20 @@ impl Displacement {
         };
         let not_taken = |error: &_| tracing::warn!(cause = format!("{error:#}"), "not starting again on the new data/");
         judge().inspect_err(not_taken).is_ok()
+    }
+
+    fn next_identity(&self) -> Option<Identity> {
+        self.folder.next_data_path().metadata().ok().map(|about| (about.dev(), about.ino()))
+    }
+
+    /// Keeps a kill from hiding more than the last writes.
+    fn renew_handover(&self) -> Result<()> {
+        let state = (self.intake.storage.replica().latest(&RING).0, self.next_identity());
+        if self.handed.lock().as_ref() != Some(&state) {
+            self.hand_over()?;
+            *self.handed.lock() = Some(state);
+        }
+        Ok(())
     }
 
     /// Leaves the saved writes that the next start would lack where it will find them. It blocks, and follows the last reply.
@@ -165,7 +194,7 @@ impl Displacement {
     }
 
     /// What other cells have on their disks.
-    fn confirmed(&self) -> Result<cellmesh_crdt::Knowledge> {
+    fn confirmed(&self) -> Result<Knowledge> {
         let mut confirmed = unsent::copied(self.intake.storage.replica())?.unwrap_or_default();
         confirmed.join(&self.syncer.confirmed_by_core());
         Ok(confirmed)
@@ -181,7 +210,7 @@ impl Displacement {
 
     /// A folder that has no sound store will be refilled, so it needs only what no other cell has.
     fn hand_over_to(&self, next: &Pinned, must_be_sound: bool) -> Result<()> {
-        let scratch = tempfile::tempdir()?;
+        let (_turn, scratch) = (self.handed.lock(), tempfile::tempdir()?);
         let found = self.folder.is_data_displaced() && has_store(next);
         let archive = match found.then(|| Archive::open(next, scratch.path(), 0)).transpose() {
             Err(error) if must_be_sound => return Err(error),
