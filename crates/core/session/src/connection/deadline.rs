@@ -52,6 +52,8 @@ pub(crate) struct Deadline {
     pub(super) times_each_reply: bool,
     /// For a client that is known to send a write again, the wait after which none of its writes may start.
     pub(super) patience: Option<Duration>,
+    /// Whether a command has shown what the client may be.
+    has_spoken: bool,
     /// Since when some request has been unanswered, and no reply has been made.
     since: Option<Duration>,
     reply_bytes: u64,
@@ -94,6 +96,13 @@ struct RunOut {
 impl Deadline {
     pub fn new(wait_max: Duration) -> Self {
         Self { wait_max: Library::UNKNOWN.wait_max(wait_max), ..Self::default() }
+    }
+
+    #[inline]
+    pub(super) fn note_command(&mut self, name: &[u8]) {
+        if !std::mem::replace(&mut self.has_spoken, true) {
+            self.wait_max = Library::by_first_command(name).wait_max(self.wait_max);
+        }
     }
 
     /// No library's requests wait longer than `most`.

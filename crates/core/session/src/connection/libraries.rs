@@ -61,9 +61,15 @@ const KNOWN: [Library; 5] = [
 ];
 
 impl Library {
-    /// One that has not named itself, or is not known. Old releases of go-redis send no name.
+    /// One that has not named itself, or is not known.
     /// A wider margin would cost every such client writes that can be served: see `journal/timeouts-of-libraries.md`.
     pub const UNKNOWN: Self = Self { name: "", margin: Duration::from_millis(150), patience: None, ..GO_REDIS };
+
+    /// What a client is taken for until it names itself. Old releases of go-redis never do, and write commands in small letters.
+    pub fn by_first_command(name: &[u8]) -> Self {
+        let may_be_go_redis = name.iter().all(u8::is_ascii_lowercase);
+        if may_be_go_redis { Self { margin: GO_REDIS.margin, ..Self::UNKNOWN } } else { Self::UNKNOWN }
+    }
 
     pub fn named(name: &[u8]) -> Self {
         let fits =

@@ -362,6 +362,7 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
+        self.deadline.note_command(name);
         let command = Command::find(name);
         let (name, awaited_end) = (stopwatch::name_of(command, args), self.replies.awaited_numbers().end);
         self.start_timing(name, now);

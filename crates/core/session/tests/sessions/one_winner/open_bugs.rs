@@ -115,11 +115,14 @@ fn far_depots_answer_all_watched_transactions_over_many_tags() {
 /// See `journal/bugs/chords-1-an-uncertain-join.md`.
 #[test]
 #[should_panic(expected = "the chord's part is not joined")]
-fn a_transaction_that_is_sent_to_a_paused_leader_runs_at_the_next() {
+fn a_transaction_whose_leader_is_paused_is_answered_by_the_next() {
     let mut world = World::meshed(3);
     let [first, second] = homes_of(&world, "{chord}");
     let join = |part: u8| format!("MULTI; ZADD {{chord}} {part} {part}; ZCOUNT {{chord}} -inf +inf; EXEC");
     assert_eq!(world.run_at(second, &join(0)), "OK; QUEUED; QUEUED; [1 1]");
+    let worker = world.connect(second);
+    world.send(worker, &join(1));
+    world.step();
     world.pause(first, SECOND * 4);
-    assert_eq!(world.run_at(second, &join(1)), "OK; QUEUED; QUEUED; [1 2]", "the chord's part is not joined");
+    assert_eq!(world.receive(worker, 4), "OK; QUEUED; QUEUED; [1 2]", "the chord's part is not joined");
 }
