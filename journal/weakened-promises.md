@@ -44,7 +44,7 @@ It read the manual, the journal and the tests, and ran nothing. P and X numbers 
 | L12 | A fast clock that is set right in the dark expires keys early. | Sound while the cell is dark, for couriers and for a lone depot. **Open** for a ship that links, which could move its deadlines ([values-8](bugs/values-8-fast-clock-set-right-loses-a-write.md)). |
 | L13 | A dark cell's longer life loses expired data beyond a budget. | Sound: [values-3](bugs/values-3-longer-life-loses-when-made-apart.md). |
 | L14 | A long life counts a dark rate limit's expired windows. | Sound: [tvalues-3](bugs/tvalues-3-all-windows-come-back.md). |
-| L19 | An expired edit shows on a concurrent `JSON.SET $`. | **Open** (P35). One fix failed, and no two histories are known: [values-9](bugs/values-9-an-expired-edit-shows.md). |
+| L19 | An expired edit shows on a concurrent `JSON.SET $`. | **Fixed since** (P35): [values-9](bugs/values-9-an-expired-edit-shows.md). |
 
 ## Narrowed since 0.6.0
 
