@@ -70,6 +70,8 @@ pub enum Chore {
     Look,
     /// A command runs.
     Command,
+    /// A router weighs a home. Only tests count these.
+    Weighing,
 }
 
 /// Whether this build has the `planted` feature.
@@ -83,7 +85,7 @@ static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
 thread_local! {
     static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
     static IS_CONTENDED: Cell<bool> = const { Cell::new(false) };
-    static CHORES: [Cell<u32>; 2] = const { [const { Cell::new(0) }; 2] };
+    static CHORES: [Cell<u32>; 3] = const { [const { Cell::new(0) }; 3] };
     static PROBES: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
 }
 

@@ -8,11 +8,14 @@ pub(crate) mod steering {
 
     /// A sound home takes no longer for each of the requests that this cell has queued there.
     pub const TURN: Duration = Duration::from_micros(20);
-    /// A request leaves its route's server only for a home that is expected to answer in half the time, and this much sooner.
-    pub const MARGIN: Duration = Duration::from_millis(10);
+    /// How often a route's homes are compared, and a link's late requests looked at.
+    pub const TICK: Duration = Duration::from_millis(12);
+    /// A request leaves its route's server only for a home that is expected to be this many times as quick, and this much sooner.
+    pub const FACTOR: u32 = 3;
+    pub const MARGIN: Duration = Duration::from_millis(25);
     /// A request that has had no answer for this long, beyond two round trips, goes to a better home if it has not started.
     pub const LATE: Duration = Duration::from_millis(50);
-    /// How long a write usually takes to reach another home.
+    /// How long a write usually takes to reach another of three homes.
     pub const COPY_TIME: Duration = Duration::from_millis(100);
     /// A home that is sent nothing is expected to be twice as quick after each of these, until one read tries it again.
     pub const HALF_LIFE: Duration = Duration::from_millis(250);
@@ -25,7 +28,8 @@ pub(crate) mod steering {
     /// A range that keeps changing folds older floors into its base.
     pub const FLOOR_LIFE: Duration = Duration::from_secs(10);
 
-    const RISING: [Duration; 8] = [TURN, MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
+    const RISING: [Duration; 9] =
+        [TURN, TICK, MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
     const _: () = {
         let mut index = 1;
         while index < RISING.len() {

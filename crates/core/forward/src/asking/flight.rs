@@ -21,6 +21,8 @@ struct Leg {
     peer: PeerIndex,
     id: u32,
     unanswered_count: u32,
+    /// How many of those are reads that any home could answer.
+    read_count: u32,
     /// It is closed once its replica has been told to send it back.
     state: State,
 }
@@ -64,10 +66,10 @@ impl Flight {
 
     /// Counts a request that leaves, and returns the id of its leg.
     #[inline]
-    pub fn join(&mut self, peer: PeerIndex, last_id: &mut u32) -> u32 {
+    pub fn join(&mut self, peer: PeerIndex, is_plain_read: bool, last_id: &mut u32) -> u32 {
         let mut new = || {
             *last_id = last_id.wrapping_add(1);
-            Leg { peer, id: *last_id, unanswered_count: 0, state: State::Open }
+            Leg { peer, id: *last_id, unanswered_count: 0, read_count: 0, state: State::Open }
         };
         let index = self.legs.iter().position(|leg| leg.peer == peer).unwrap_or_else(|| {
             self.legs.push(new());
@@ -79,14 +81,23 @@ impl Flight {
             *leg = new();
         }
         leg.unanswered_count += 1;
+        leg.read_count += u32::from(is_plain_read);
         self.unanswered_count += 1;
         leg.id
     }
 
     #[inline]
-    pub fn land(&mut self, peer: PeerIndex) {
-        self.leg(peer).expect("a request under way has a leg").unanswered_count -= 1;
+    pub fn land(&mut self, peer: PeerIndex, is_plain_read: bool) {
+        let leg = self.leg(peer).expect("a request under way has a leg");
+        leg.unanswered_count -= 1;
+        leg.read_count -= u32::from(is_plain_read);
         self.unanswered_count -= 1;
+    }
+
+    /// How many requests are under way at a replica, if all are reads that any home could answer.
+    pub fn only_reads_at(&self, peer: PeerIndex) -> Option<usize> {
+        let leg = self.legs.iter().find(|leg| leg.peer == peer && leg.read_count == leg.unanswered_count)?;
+        Some(leg.read_count as usize)
     }
 
     /// A request has come back unrun. Unless that was asked for, the session's routes have changed.

@@ -18,7 +18,7 @@ use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Knowledge, Spans, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
-use itertools::Either;
+use itertools::{Either, Itertools};
 use smallvec::SmallVec;
 
 use super::ledger::{Loss, Stamp};
@@ -100,6 +100,13 @@ impl Entries {
         }
     }
 
+    fn lie_in(&self, shown: &Knowledge) -> bool {
+        match self {
+            Self::Even(stretch, vector) => shown.covers(&stretch.span(), vector),
+            Self::Uneven(known) => shown.covers_all(known),
+        }
+    }
+
     fn within(&self, stretch: Stretch) -> Knowledge {
         let mut part = Knowledge::default();
         self.add_to(&mut part, stretch);
@@ -131,6 +138,13 @@ enum Footing {
     MayLack(Stamp),
 }
 
+/// The first sighting that a link's peer may lack, by its reports up to one.
+#[derive(Clone, Copy, Debug, Default)]
+struct Lack {
+    first: SightingId,
+    compared_at: Option<Stamp>,
+}
+
 type FloorIds = SmallVec<[SightingId; 2]>;
 
 /// The floors by key.
@@ -147,9 +161,9 @@ struct Index {
 }
 
 impl Index {
-    /// Of two whole sightings on one link, the later has all that the earlier has.
+    /// Of a key's sightings on one link, the later has all that the earlier has. So it keeps one for each link.
     fn sort(&mut self, sightings: &VecDeque<Sighting>) {
-        let line_of = |id: SightingId| sighting(sightings, id).extent.map(|_| sighting(sightings, id).link);
+        let line_of = |id: SightingId| Some(sighting(sightings, id).link).filter(|link| *link != NO_LINK);
         for (place, new) in self.unsorted.drain(..) {
             self.has_tags |= place.stretch.start < place.stretch.end;
             let floors = self.keys.entry(place).or_default();
@@ -188,11 +202,14 @@ pub(super) struct Floors {
     /// Oldest first.
     sightings: VecDeque<Sighting>,
     /// For each link that any came over, those that have an extent. Both their ids and their extents rise.
-    lines: SmallVec<[(u64, VecDeque<SightingId>); 1]>,
+    lines: SmallVec<[(u64, VecDeque<(SightingId, Extent)>); 1]>,
     index: RefCell<Index>,
     /// By link: how far the base goes on it, and whether its peer has the base.
     folded: SmallVec<[(u64, Extent); 3]>,
     footings: SmallVec<[(u64, Footing); 3]>,
+    lacks: RefCell<SmallVec<[(u64, Lack); 3]>>,
+    /// The link and the time of the youngest sighting in the base.
+    last_folded: Option<(u64, Duration)>,
     last_id: SightingId,
 }
 
@@ -207,10 +224,17 @@ impl Floors {
 
     /// Any key may have shown this.
     pub fn raise_base(&mut self, shown: &Knowledge, edition: u64) {
+        self.raise_base_from(NO_LINK, shown, edition);
+    }
+
+    /// The same for what this link has reported, and so has.
+    fn raise_base_from(&mut self, link: u64, shown: &Knowledge, edition: u64) {
         if !self.base.covers_all(shown) {
+            let had_base = self.base.is_empty() || find(&self.footings, link) == Some(Footing::Has);
             self.base.join(shown);
             self.edition = edition;
             self.footings.clear();
+            self.footings.extend(had_base.then_some((link, Footing::Has)));
         }
     }
 
@@ -250,14 +274,12 @@ impl Floors {
         if find(&self.folded, id).is_some_and(|folded| folded.covers(present, as_of)) {
             return;
         }
-        let falls_short =
-            |id: &SightingId| sighting(&self.sightings, *id).extent.is_none_or(|it| !it.covers(present, as_of));
+        let falls_short = |(_, extent): &(SightingId, Extent)| !extent.covers(present, as_of);
         let line = self.lines.iter().find(|(link, _)| *link == id).map(|(_, line)| line);
-        // Most answers need one of the last two.
-        let oldest = line.and_then(|line| match line.iter().rev().take(2).position(falls_short) {
-            Some(count) => line.get(line.len() - count).copied(),
-            None => line.get(line.partition_point(falls_short)).copied(),
-        });
+        // Most keys have not changed for long, or have just now.
+        let oldest = line
+            .filter(|line| !line.back().is_none_or(falls_short))
+            .map(|line| line[if falls_short(&line[0]) { line.partition_point(falls_short) } else { 0 }].0);
         if let Some(sighting) = oldest.or_else(|| self.sight((place, range), (link, present), edition, now)) {
             self.index.get_mut().unsorted.push((place, sighting));
         }
@@ -282,14 +304,16 @@ impl Floors {
         let known = Entries::of(&shown, &self.base, if is_whole { range } else { place.within(range) });
         let extent = is_whole.then_some(present);
         if !(1..=DOTS_MAX).contains(&known.width()) || (place.is_wide && is_whole) {
-            self.raise_base(&known.within(range), edition);
+            self.last_folded = if known.width() > 0 { Some((link, now)) } else { self.last_folded };
+            self.raise_base_from(link, &known.within(range), edition);
             extent.into_iter().for_each(|extent| put(&mut self.folded, link, extent));
             return None;
         }
-        let last = self.sightings.iter_mut().rev().find(|it| it.link == link);
-        if let Some(last) = last.filter(|last| is_whole && last.extent.is_some() && last.known == known) {
-            last.extent = extent;
-            return Some(last.id);
+        let last = self.lines.iter_mut().find(|(its, _)| *its == link).and_then(|(_, line)| line.back_mut());
+        if let Some((id, its)) = last.filter(|(id, _)| is_whole && sighting(&self.sightings, *id).known == known) {
+            let index = (*id - self.sightings[0].id) as usize;
+            (*its, self.sightings[index].extent) = (present, extent);
+            return Some(*id);
         }
         self.last_id += 1;
         self.sightings.push_back(Sighting { id: self.last_id, known, link, at: now, extent });
@@ -303,7 +327,7 @@ impl Floors {
             self.lines.push((link, VecDeque::new()));
             self.lines.len() - 1
         });
-        self.lines[line].1.extend(extent.map(|_| id));
+        self.lines[line].1.extend(extent.map(|extent| (id, extent)));
     }
 
     fn draw_lines(&mut self) {
@@ -315,12 +339,13 @@ impl Floors {
     #[cold]
     fn fold(&mut self, count: usize, edition: u64) {
         let mut known = Knowledge::default();
+        let source = self.sightings.range(..count).map(|it| it.link).all_equal_value().unwrap_or(NO_LINK);
         for Sighting { known: its, link, extent, .. } in self.sightings.drain(..count).rev() {
             its.add_to(&mut known, Stretch::RING);
             let is_later = |extent: &Extent| find(&self.folded, link).is_none_or(|it| it.report < extent.report);
             extent.filter(is_later).into_iter().for_each(|extent| put(&mut self.folded, link, extent));
         }
-        self.raise_base(&known, edition);
+        self.raise_base_from(source, &known, edition);
         self.draw_lines();
         let first = self.sightings.front().map_or(SightingId::MAX, |it| it.id);
         let index = self.index.get_mut();
@@ -339,39 +364,68 @@ impl Floors {
     }
 
     /// What may have been shown in a stretch beyond the base.
-    #[inline]
     pub fn over(&self, stretch: Stretch) -> Knowledge {
+        self.join_over(stretch, |_| true)
+    }
+
+    /// The same, less most of what the link's peer is known to have.
+    #[inline]
+    pub fn lacked_over<W>(&self, stretch: Stretch, link: &LinkForwarder<W>) -> Knowledge {
+        let Some(first) = self.first_lacked(link) else { return Knowledge::default() };
+        self.join_over(stretch, |id| id >= first && sighting(&self.sightings, id).link != link.facts.id)
+    }
+
+    fn join_over(&self, stretch: Stretch, counts: impl Fn(SightingId) -> bool) -> Knowledge {
         let mut need = Knowledge::default();
         if planted::on(Bug::StaleSessionRead) {
             return need;
         }
-        if self.index().meeting(stretch).nth(KEYS_NAMED_MAX).is_some() {
+        if stretch.start < stretch.end && self.index().meeting(stretch).nth(KEYS_NAMED_MAX).is_some() {
             return self.index.borrow_mut().raise_top(&self.sightings).within(&stretch.span());
         }
         for (place, floors) in self.index().meeting(stretch) {
-            floors.iter().for_each(|id| sighting(&self.sightings, *id).known.add_to(&mut need, place.within(stretch)));
+            for id in floors.iter().filter(|id| counts(**id)) {
+                sighting(&self.sightings, *id).known.add_to(&mut need, place.within(stretch));
+            }
         }
         need
     }
 
-    /// In the calm, a range has all its answers from one home.
+    /// The first sighting that the link's peer may lack. Each is found to be there only once, so after a spell of steering
+    /// a range soon costs no more than in the calm.
     #[inline]
-    pub fn has_others_than(&self, link: u64) -> bool {
-        self.lines.iter().any(|(its, _)| *its != link)
-    }
-
-    /// When the last of the floors in a stretch came that came over another link than this.
-    #[inline]
-    pub fn last_from_others(&self, stretch: Stretch, link: u64) -> Option<Duration> {
-        if !self.has_others_than(link) {
+    pub fn first_lacked<W>(&self, link: &LinkForwarder<W>) -> Option<SightingId> {
+        let id = link.facts.id;
+        if self.lines.iter().all(|(its, _)| *its == id) {
             return None;
         }
-        let index = self.index();
-        if index.meeting(stretch).nth(KEYS_NAMED_MAX).is_some() {
-            return self.sightings.iter().rfind(|it| it.link != link).map(|it| it.at);
+        let (oldest, mut lacks) = (self.sightings.front()?.id, self.lacks.borrow_mut());
+        let lack = find(&lacks, id).unwrap_or_default();
+        if lack.first > self.last_id || (lack.compared_at == Some(link.last_report) && lack.first >= oldest) {
+            return Some(lack.first).filter(|first| *first <= self.last_id);
         }
-        let floors = index.meeting(stretch).flat_map(|(_, floors)| floors).map(|id| sighting(&self.sightings, *id));
-        floors.filter(|it| it.link != link).map(|it| it.at).max()
+        let mut unknown = self.sightings.range((lack.first.max(oldest) - oldest) as usize..);
+        let first = unknown.find(|it| it.link != id && !it.known.lie_in(&link.shown.get())).map(|it| it.id);
+        let compared_at = first.map(|_| link.last_report);
+        put(&mut lacks, id, Lack { first: first.unwrap_or(self.last_id + 1), compared_at });
+        first
+    }
+
+    /// When another replica last showed something in a stretch that the link's peer may lack.
+    #[inline]
+    pub fn last_lacked<W>(&self, stretch: impl FnOnce() -> Stretch, link: &LinkForwarder<W>) -> Option<Duration> {
+        let id = link.facts.id;
+        let in_base = self.last_folded.filter(|(its, _)| *its != id && find(&self.footings, id) != Some(Footing::Has));
+        let in_base = in_base.map(|(_, at)| at);
+        let Some(first) = self.first_lacked(link) else { return in_base };
+        let (stretch, index) = (stretch(), self.index());
+        let is_wide = stretch.start < stretch.end && index.meeting(stretch).nth(KEYS_NAMED_MAX).is_some();
+        let ids = match is_wide {
+            true => Either::Left(self.lines.iter().filter_map(|(_, line)| line.back()).map(|(id, _)| id)),
+            false => Either::Right(index.meeting(stretch).flat_map(|(_, floors)| floors)),
+        };
+        let lacked = ids.filter(|its| **its >= first).map(|its| sighting(&self.sightings, *its));
+        lacked.filter(|it| it.link != id).map(|it| it.at).max().max(in_base)
     }
 
     /// Whether some floor in a stretch came over this link.
@@ -410,6 +464,9 @@ impl Floors {
     pub fn disown(&mut self, link: u64) {
         self.index.get_mut().sort(&self.sightings);
         self.sightings.iter_mut().filter(|it| it.link == link).for_each(|it| it.link = NO_LINK);
+        self.lacks.get_mut().clear();
+        self.footings.clear();
+        self.folded.retain(|(its, _)| *its != link);
         self.draw_lines();
     }
 
@@ -432,6 +489,7 @@ impl Floors {
             index: RefCell::new(Index { keys, has_tags: index.has_tags, ..Index::default() }),
             folded: SmallVec::new(),
             footings: SmallVec::new(),
+            lacks: self.lacks.clone(),
             ..*self
         }
     }

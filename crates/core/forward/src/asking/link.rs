@@ -400,8 +400,9 @@ impl<W: Work> LinkForwarder<W> {
         self.pace.first_turn_at().map(|at| at + self.lateness())
     }
 
-    pub fn late_requests(&self, now: Duration) -> impl Iterator<Item = &Request<W>> {
-        self.pace.due_by(now.saturating_sub(self.lateness())).filter_map(|watched| find(&self.sent, watched))
+    /// The request, unless it has ended.
+    pub fn watched(&self, watched: &Watched) -> Option<&Request<W>> {
+        find(&self.sent, watched)
     }
 
     /// The requests that wait for an answer, in no order.

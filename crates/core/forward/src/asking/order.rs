@@ -7,7 +7,7 @@ use cellmesh_crdt::Position;
 use cellmesh_map::Stretch;
 
 use super::peers::PeerIndex;
-use super::session::{Course, Request};
+use super::session::Request;
 use crate::{Job, Work};
 
 /// Whether the job uses the keys at its positions, and no others.
@@ -18,37 +18,26 @@ pub(super) fn names_its_keys<W: Work>(job: &Job<W>) -> bool {
 /// All of a session's requests on one key are under way at one replica, its *side*.
 #[derive(Default)]
 pub(super) struct Sides {
-    keys: HashMap<Position, Side, foldhash::fast::FixedState>,
-    /// How many of its writes are at another home than their server.
-    steered_write_count: usize,
+    /// Each with how many requests name it.
+    keys: HashMap<Position, (PeerIndex, usize), foldhash::fast::FixedState>,
+    /// The same for the tags of its writes, by their first positions. One has no side while they are at several.
+    tags: HashMap<Position, (Option<PeerIndex>, usize), foldhash::fast::FixedState>,
     /// Where the other requests may reach, each with its place among all requests.
     wide: Vec<(u64, Stretch, PeerIndex)>,
 }
 
-struct Side {
-    peer: PeerIndex,
-    /// How many requests name the key, and how many of those write.
-    count: u32,
-    write_count: u32,
-}
-
 impl Sides {
-    #[inline]
-    pub fn has_steered_writes(&self) -> bool {
-        self.steered_write_count > 0
-    }
-
     /// Where the writes are under way that must come before a job: if it enqueues an element, all those to its tags.
-    pub fn of_causes<W: Work>(&self, job: &Job<W>) -> impl Iterator<Item = PeerIndex> {
-        let is_of_tag = |at: &Position| job.positions.iter().any(|its| its.tag_range().contains(at));
-        let keys = (job.is_write && job.work.enqueues()).then_some(&self.keys).into_iter().flatten();
-        keys.filter(move |(at, side)| side.write_count > 0 && is_of_tag(at)).map(|(_, side)| side.peer)
+    #[inline]
+    pub fn of_causes<W: Work>(&self, job: &Job<W>) -> impl Iterator<Item = Option<PeerIndex>> {
+        let tags = job.positions.iter().filter(|_| job.is_write).filter_map(|at| self.tags.get(at.tag_range().start()));
+        tags.filter(|_| job.work.enqueues()).map(|(side, _)| *side)
     }
 
     #[inline]
     pub fn of(&self, position: Position) -> Option<PeerIndex> {
         let wide = || self.wide.iter().find(|(_, stretch, _)| stretch.contains(position)).map(|(.., peer)| *peer);
-        self.keys.get(&position).map(|side| side.peer).or_else(wide)
+        self.keys.get(&position).map(|(peer, _)| *peer).or_else(wide)
     }
 
     /// Whether a job could overtake one of them at this replica. If it does not name its keys, it may reach these stretches.
@@ -57,7 +46,7 @@ impl Sides {
         if names_its_keys(job) {
             return job.positions.iter().any(|position| self.of(*position).is_some_and(|side| side != peer));
         }
-        let keys = self.keys.iter().map(|(at, side)| (Stretch { start: *at, end: *at }, side.peer));
+        let keys = self.keys.iter().map(|(at, (side, _))| (Stretch { start: *at, end: *at }, *side));
         let mut all = keys.chain(self.wide.iter().map(|(_, stretch, side)| (*stretch, *side)));
         all.any(|(its, side)| side != peer && reach.iter().any(|it| it.start <= its.end && its.start <= it.end))
     }
@@ -68,11 +57,12 @@ impl Sides {
             return self.wide.extend(reach.iter().map(|stretch| (request.order, *stretch, peer)));
         }
         for position in &request.job.positions {
-            let side = self.keys.entry(*position).or_insert(Side { peer, count: 0, write_count: 0 });
-            side.count += 1;
-            side.write_count += u32::from(request.job.is_write);
+            self.keys.entry(*position).or_insert((peer, 0)).1 += 1;
+            if request.job.is_write {
+                let (side, count) = self.tags.entry(*position.tag_range().start()).or_insert((Some(peer), 0));
+                (*side, *count) = (side.filter(|side| *side == peer), *count + 1);
+            }
         }
-        self.steered_write_count += usize::from(request.job.is_write && request.course == Course::Steered);
     }
 
     #[inline]
@@ -81,19 +71,23 @@ impl Sides {
             return self.wide.retain(|(order, ..)| *order != request.order);
         }
         for position in &request.job.positions {
-            match self.keys.entry(*position) {
-                Entry::Occupied(mut entry) if entry.get().count > 1 => {
-                    entry.get_mut().count -= 1;
-                    entry.get_mut().write_count -= u32::from(request.job.is_write);
-                }
-                Entry::Occupied(entry) => _ = entry.remove(),
-                Entry::Vacant(_) => unreachable!("a request under way has a side"),
+            count_out(self.keys.entry(*position));
+            if request.job.is_write {
+                count_out(self.tags.entry(*position.tag_range().start()));
             }
         }
-        self.steered_write_count -= usize::from(request.job.is_write && request.course == Course::Steered);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.wide.is_empty()
+        self.keys.is_empty() && self.tags.is_empty() && self.wide.is_empty()
+    }
+}
+
+#[inline]
+fn count_out<T>(entry: Entry<Position, (T, usize)>) {
+    match entry {
+        Entry::Occupied(mut entry) if entry.get().1 > 1 => entry.get_mut().1 -= 1,
+        Entry::Occupied(entry) => _ = entry.remove(),
+        Entry::Vacant(_) => unreachable!("a request under way has a side"),
     }
 }

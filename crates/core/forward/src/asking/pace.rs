@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::config::steering::{CAUTIOUS_HALF_LIFE, HALF_LIFE};
+use crate::config::steering::{CAUTIOUS_HALF_LIFE, HALF_LIFE, LATE};
 
 /// A request that has left.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +25,9 @@ pub(super) struct Pace {
     sampled_at: Duration,
     /// Oldest first. The first is still under way.
     watched: VecDeque<Watched>,
+    /// How many of the first have been judged as late, and when all are judged anew.
+    judged_count: usize,
+    sweeps_at: Duration,
     /// When the first left of those that were given up, until all of those are answered.
     given_up_at: Option<Duration>,
 }
@@ -45,12 +48,22 @@ impl Pace {
 
     #[inline]
     pub fn forget_ended(&mut self, is_under_way: impl Fn(&Watched) -> bool) {
-        while self.watched.pop_front_if(|first| !is_under_way(first)).is_some() {}
+        while self.watched.pop_front_if(|first| !is_under_way(first)).is_some() {
+            self.judged_count = self.judged_count.saturating_sub(1);
+        }
     }
 
-    /// The requests whose turn should have come by this time. Some may have ended.
-    pub fn due_by(&self, time: Duration) -> impl Iterator<Item = &Watched> {
-        self.watched.iter().take_while(move |it| it.turn_at <= time)
+    /// Takes the requests whose turn should have come by this time, and that are to be judged now. Some may have ended.
+    ///
+    /// Each is judged when it becomes late, and again only when the oldest has waited half as long again.
+    pub fn take_due(&mut self, time: Duration, now: Duration) -> Vec<Watched> {
+        if now >= self.sweeps_at {
+            let waited = self.first_turn_at().map_or(Duration::ZERO, |at| now.saturating_sub(at));
+            (self.judged_count, self.sweeps_at) = (0, now + (waited / 2).max(LATE / 2));
+        }
+        let due = Vec::from_iter(self.watched.range(self.judged_count..).copied().take_while(|it| it.turn_at <= time));
+        self.judged_count += due.len();
+        due
     }
 
     #[inline]

@@ -92,6 +92,12 @@ impl<W: Work> Request<W> {
         matches!(self.job.goal, Goal::Ask(_))
     }
 
+    /// Whether it can go to a second home without waiting for the first.
+    #[inline]
+    fn may_run_twice(&self) -> bool {
+        self.is_steerable && !self.job.is_write
+    }
+
     /// Whether it could show what this other one does.
     pub fn could_show(&self, write: &Self) -> bool {
         let (job, other) = (&self.job, &write.job);
@@ -129,7 +135,7 @@ pub(super) struct Session<W> {
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
     pub written_here: Sectors,
-    flight: Flight,
+    pub flight: Flight,
     sides: Sides,
     last_leg_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
@@ -233,7 +239,7 @@ impl<W: Work> Session<W> {
         request.is_steerable = matches!(indexes[..], [index] if routes.list[index].may_steer(&request.job, peers, now));
         let way = match way {
             Way::Usual(server) if request.is_steerable => {
-                routes.list[indexes[0]].steer((&request.job, request.may_wait), (server, &self.sides), peers, now)
+                routes.list[indexes[0]].steer(&request, (server, &self.sides), peers, now)
             }
             way => routes.way_to_leader(
                 (&mut request, self.answered_at, self.wait_max(peers)),
@@ -334,10 +340,11 @@ impl<W: Work> Session<W> {
         } else {
             let flight = &self.flight;
             let is_beside = course != Course::Detour && !flight.has_detour;
-            let is_spread = course == Course::Steered || self.sides.has_steered_writes();
             let could_overtake = || {
                 self.sides.could_overtake(&request.job, &reach, peer)
-                    || (is_spread && self.sides.of_causes(&request.job).any(|side| side != peer))
+                    || (!peers.is_field
+                        && peer != HERE
+                        && self.sides.of_causes(&request.job).any(|side| side != Some(peer)))
             };
             let keeps_order =
                 flight.is_only_at(peer) || (is_beside && !could_overtake()) || planted::on(Bug::OvertakenRequest);
@@ -354,7 +361,7 @@ impl<W: Work> Session<W> {
             request.due_at = request.due_at.max(self.renewed_due_at(peers));
         }
         let flight = &mut self.flight;
-        let leg = flight.join(peer, &mut self.last_leg_id);
+        let leg = flight.join(peer, request.may_run_twice(), &mut self.last_leg_id);
         (request.peer, request.course) = (peer, course);
         self.sides.add(&request, &reach, peer);
         if course == Course::Detour {
@@ -498,7 +505,7 @@ impl<W: Work> Session<W> {
     #[inline]
     pub fn land(&mut self, request: &Request<W>) -> &mut Self {
         if !request.is_question() {
-            self.flight.land(request.peer);
+            self.flight.land(request.peer, request.may_run_twice());
             self.sides.remove(request);
         }
         self

@@ -4,9 +4,12 @@
 //! *pinned* to a home where its session has a request under way on its keys. A write is also pinned by any other write of the cell to
 //! its keys, so that two connections never get the same reply to `INCR`. One that enqueues an element follows its
 //! session's writes to the whole tag, since a pop must show those.
+//!
+//! This runs under the router's one lock, and most of all in trouble. So a request weighs at most two homes, unless it has been late.
 
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_crdt::probe;
 
 use super::order::{Sides, names_its_keys};
@@ -14,9 +17,17 @@ use super::peers::{Destinations, PeerIndex};
 use super::place::Place;
 use super::route::{Own, Route};
 use super::routes::Way;
+use super::session::Request;
 use super::standing::Standing;
-use crate::config::steering::{COPY_TIME, LATE, MARGIN};
+use crate::config::steering::{COPY_TIME, FACTOR, LATE, MARGIN, TICK};
 use crate::{Failure, Goal, Job, Work};
+
+/// The home that a route's requests would go to in place of its server.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Rival {
+    peer: Option<PeerIndex>,
+    chosen_until: Duration,
+}
 
 impl Route {
     /// Whether any home would do for a job on this route alone. Tokens, stock and decisions each belong to one.
@@ -34,43 +45,63 @@ impl Route {
             && !(job.is_write && work.is_slow_to_start())
     }
 
-    /// The way of such a job.
+    /// The way of such a request.
     #[inline]
     pub(super) fn steer<W: Work>(
-        &self,
-        (job, may_wait): (&Job<W>, bool),
+        &mut self,
+        request: &Request<W>,
         (server, sides): (PeerIndex, &Sides),
         peers: &mut Destinations<W>,
         now: Duration,
     ) -> Way {
-        let way_to = |peer| if peer == server { Way::Usual(peer) } else { Way::Steered(peer) };
+        let (job, way_to) = (&request.job, |peer| if peer == server { Way::Usual(peer) } else { Way::Steered(peer) });
         let writes_there = |peer: &PeerIndex| {
             peers[*peer].link.as_ref().is_some_and(|link| job.positions.iter().any(|at| link.is_writing_at(*at)))
         };
-        let of_cell = || self.holders.iter().map(|it| it.peer).filter(|_| job.is_write).find(writes_there);
-        let pin = job.positions.iter().find_map(|at| sides.of(*at)).or_else(of_cell);
-        let is_usable = |peer: &PeerIndex| *peer == server || self.is_fit(*peer, peers);
-        let pin = pin.filter(is_usable);
-        let is_quick = |peer| self.cost(job, peer, peers, now) <= MARGIN;
-        if !(job.is_write && sides.has_steered_writes()) && is_quick(pin.unwrap_or(server)) {
-            return way_to(pin.unwrap_or(server));
-        }
-        let pin = pin.or_else(|| sides.of_causes(job).min().filter(is_usable));
+        let of_cell = || job.is_write.then(|| self.homes().map(|it| it.peer).find(writes_there)).flatten();
+        let pin = job
+            .positions
+            .iter()
+            .find_map(|at| sides.of(*at))
+            .or_else(of_cell)
+            .or_else(|| sides.of_causes(job).next()?);
+        let pin = pin.filter(|peer| *peer == server || self.is_fit(*peer, peers));
         let present = pin.unwrap_or(server);
         let cost = self.cost(job, present, peers, now);
         if cost <= MARGIN {
             return way_to(present);
         }
-        self.holders.iter().filter(|it| it.is_home && it.is_active).for_each(|home| peers.want(home.peer, now));
-        match self.best(job, peers, now).filter(|(best, _)| *best != present) {
-            Some((best, _)) if pin.is_none() => way_to(best),
+        let other = match present == server {
+            _ if request.has_come_back => self.best(job, peers, now).map(|(best, _)| best),
+            true => self.rival(peers, now),
+            false => Some(server),
+        };
+        // What the other must still be sent only adds to its cost, so that is looked up last.
+        let other = other.filter(|other| *other != present && self.pace_of(*other, job.is_write, peers, now) < cost);
+        match other.map(|other| (other, self.cost(job, other, peers, now))) {
+            Some((other, its)) if pin.is_none() && its < cost => way_to(other),
             // A busy key always has a request under way, and would never leave a slow home.
-            Some((_, best_cost)) if may_wait && best_cost + LATE < cost => {
+            Some((_, its)) if request.may_wait && its + LATE < cost => {
                 probe!("session: a busy key waits to leave its home");
                 Way::Awaited(Failure::Behind)
             }
             _ => way_to(present),
         }
+    }
+
+    /// The quickest of the other homes, chosen once a tick. One that will do is kept, since it has what it has shown.
+    fn rival<W: Work>(&mut self, peers: &mut Destinations<W>, now: Duration) -> Option<PeerIndex> {
+        let is_rival = |peer: &PeerIndex, peers: &_| self.server != Some(*peer) && self.is_fit(*peer, peers);
+        let present = self.rival.peer.filter(|peer| is_rival(peer, peers));
+        if now < self.rival.chosen_until && present == self.rival.peer {
+            return present;
+        }
+        self.homes().filter(|home| home.is_active).for_each(|home| peers.want(home.peer, now));
+        let pace =
+            |peer: &PeerIndex| self.pace_of(*peer, true, peers, now) * if present == Some(*peer) { 1 } else { 2 };
+        let peer = self.homes().map(|home| home.peer).filter(|peer| is_rival(peer, peers)).min_by_key(pace);
+        self.rival = Rival { peer, chosen_until: now + TICK };
+        peer
     }
 
     /// The home that is expected to answer first, and its cost.
@@ -80,27 +111,35 @@ impl Route {
         peers: &Destinations<W>,
         now: Duration,
     ) -> Option<(PeerIndex, Duration)> {
-        let homes = self.holders.iter().map(|holder| holder.peer);
-        let homes =
-            homes.filter(|peer| (self.server == Some(*peer) && peers.is_linked(*peer)) || self.is_fit(*peer, peers));
+        let will_do =
+            |peer: &PeerIndex| (self.server == Some(*peer) && peers.is_linked(*peer)) || self.is_fit(*peer, peers);
+        let homes = self.homes().map(|home| home.peer).filter(will_do);
         homes.map(|peer| (peer, self.cost(job, peer, peers, now))).min_by_key(|(_, cost)| *cost)
     }
 
+    #[inline]
     fn is_fit<W>(&self, peer: PeerIndex, peers: &Destinations<W>) -> bool {
         self.may_ask(peer, peers) && peers.standing(peer) <= Standing::Slow && peers[peer].silence.is_none()
     }
 
-    /// When a linked home is expected to answer, and more for one that is not the server. It must first get what others have just shown.
+    /// When a linked home is expected to answer, and more for one that is not the server.
+    #[inline]
+    fn pace_of<W>(&self, peer: PeerIndex, is_write: bool, peers: &Destinations<W>, now: Duration) -> Duration {
+        planted::count_chore(Chore::Weighing);
+        let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
+        let expected = link.pace.expected(is_write, now).max(link.facts.round_trip);
+        if self.server == Some(peer) { expected } else { expected * FACTOR + MARGIN }
+    }
+
+    /// The same for a job. That home must first get what others have just shown, which takes longer the more homes pass it on.
     #[inline]
     fn cost<W: Work>(&self, job: &Job<W>, peer: PeerIndex, peers: &Destinations<W>, now: Duration) -> Duration {
         let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
-        let positions = job.positions.iter().filter(|_| self.floors.has_others_than(link.facts.id));
-        let shown_at = positions.filter_map(|at| {
-            let place = if job.is_write && job.work.enqueues() { Place::tag_of(*at) } else { Place::at(*at) };
-            self.floors.last_from_others(place.within(self.stretch), link.facts.id)
-        });
-        let copy_wait = shown_at.max().map_or(Duration::ZERO, |at| (at + COPY_TIME).saturating_sub(now));
-        let expected = link.pace.expected(job.is_write, now).max(link.facts.round_trip);
-        copy_wait + if self.server == Some(peer) { expected } else { expected * 2 + MARGIN }
+        let place = |at| if job.is_write && job.work.enqueues() { Place::tag_of(at) } else { Place::at(at) };
+        let shown_at =
+            job.positions.iter().filter_map(|at| self.floors.last_lacked(|| place(*at).within(self.stretch), link));
+        let copy_time = || COPY_TIME * (self.homes().count().max(3) as u32 - 2);
+        let copy_wait = shown_at.max().map_or(Duration::ZERO, |at| (at + copy_time()).saturating_sub(now));
+        copy_wait + self.pace_of(peer, job.is_write, peers, now)
     }
 }

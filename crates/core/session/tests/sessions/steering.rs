@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{Chore, chore_count};
+use itertools::Itertools;
+
 use crate::world::{STEP, World, core_besides};
 
 const LATE: Duration = Duration::from_millis(400);
@@ -146,4 +149,23 @@ fn a_connection_goes_on_at_other_homes_while_its_first_reply_is_late() {
     world.pass(LATE * 2);
     assert_eq!([world.take(client), world.run_at(other, "GET {t}new")], ["", "3000"]);
     assert!(world.receive(client, 3001).starts_with("2; 1; 2; 3"));
+}
+
+#[test]
+fn the_router_weighs_only_a_few_homes_for_each_request_however_long_all_are_late() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    world.pass(Duration::from_secs(3));
+    [server, other].into_iter().for_each(|home| world.hold_answers(home, depot, LATE * 5));
+    let (clients, before) = ([(); 4].map(|()| world.connect(depot)), chore_count(Chore::Weighing));
+    for round in 0..100 {
+        for (number, client) in clients.iter().enumerate() {
+            world.send(*client, &(0..10).map(|key| format!("INCR {{t}}{number}.{round}.{key}")).join(";"));
+        }
+        world.step();
+    }
+    clients.iter().for_each(|client| assert_eq!(world.receive(*client, 1000), ["1"; 1000].join("; ")));
+    let each = (chore_count(Chore::Weighing) - before) / 4000;
+    assert!((1..=20).contains(&each), "{each} for each request");
 }

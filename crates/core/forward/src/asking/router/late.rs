@@ -1,21 +1,21 @@
 //! What the router does about requests whose answers are late. This is what bounds a home's queue: all that has stood in it for
-//! [`LATE`] is taken back, if another home would answer sooner. What has nowhere better to go stays, and so is not refused for this.
+//! [`LATE`](crate::config::steering::LATE) is taken back, if another home would answer sooner. What has nowhere better to go stays, and so is not refused for this.
 //!
 //! | a session's late requests at one home | |
 //! | --- | --- |
 //! | only reads, within the [budget](crate::asking::pace::SecondTries) | They go to another home at once. |
 //! | any others | The home is asked to send back those that it has not started. A write that may have started goes nowhere else. |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellmesh_crdt::probe;
 
 use super::Router;
+use crate::Work;
 use crate::asking::link::Sent;
 use crate::asking::peers::PeerIndex;
-use crate::config::steering::{HELD_LONG, LATE};
-use crate::{SessionId, Work};
+use crate::config::steering::{HELD_LONG, TICK};
 
 impl<W: Work> Router<W> {
     /// Looks at every link, and notes when to do so again.
@@ -25,14 +25,16 @@ impl<W: Work> Router<W> {
             if late_at <= now {
                 self.handle_late(peer, now);
             }
-            self.peers.look_for_late_by(late_at.max(now + LATE / 4));
+            self.peers.look_for_late_by(late_at.max(now + TICK));
         }
     }
 
     fn handle_late(&mut self, peer: PeerIndex, now: Duration) {
-        let link = self.peers[peer].link.as_ref().expect("only a link in use is looked at");
+        let link = self.peers[peer].link.as_mut().expect("only a link in use is looked at");
+        let due = link.pace.take_due(now.saturating_sub(link.lateness()), now);
+        let link = self.peers[peer].link.as_ref().expect("it was just found");
         let (mut held, mut movable) = (BTreeSet::new(), BTreeSet::new());
-        for request in link.late_requests(now) {
+        for request in due.iter().filter_map(|watched| link.watched(watched)) {
             let waited = now - request.sent_at;
             if request.may_be_held && waited >= HELD_LONG {
                 held.extend(self.routes.of(&request.job.positions));
@@ -40,6 +42,7 @@ impl<W: Work> Router<W> {
             // One that keeps coming back waits longer each time, so that it ends somewhere.
             let may_move = request.is_steerable
                 && request.may_wait
+                && !movable.contains(&request.session)
                 && waited >= request.sent_at - request.made_at.min(request.sent_at);
             let route = &self.routes.list[self.routes.at(request.job.positions[0])];
             let is_better = |(best, cost): (PeerIndex, Duration)| best != peer && cost < waited;
@@ -48,14 +51,9 @@ impl<W: Work> Router<W> {
             }
         }
         // All of a session's go together, so that those on one key keep their order.
-        let mut read_counts = BTreeMap::<SessionId, Option<usize>>::new();
-        for request in link.peek_requests().filter(|it| movable.contains(&it.session) && !it.is_question()) {
-            let count = read_counts.entry(request.session).or_insert(Some(0));
-            *count = count.filter(|_| !request.job.is_write && request.is_steerable).map(|count| count + 1);
-        }
         let mut readers = BTreeSet::new();
-        for (session, read_count) in read_counts {
-            self.sessions.withdraw_from(session, peer, &mut self.peers);
+        for session in movable {
+            let read_count = self.sessions.withdraw_from(session, peer, &mut self.peers);
             if read_count.is_some_and(|count| self.peers.second_tries.spend(count)) {
                 probe!("session: a late read goes to a second home");
                 readers.insert(session);
