@@ -84,7 +84,7 @@ impl World {
             return Err(load.busy_until - slack);
         }
         load.busy_until = load.busy_until.max((now + load.task_time).min(load.starved_until));
-        planted::forget_chores();
+        planted::forget_chores(&[Chore::Look, Chore::Command]);
         Ok(())
     }
 

@@ -144,9 +144,9 @@ pub fn chore_count(chore: Chore) -> u32 {
     CHORES.with(|counts| counts[chore as usize].get())
 }
 
-/// Counts afresh.
-pub fn forget_chores() {
-    CHORES.with(|counts| counts.iter().for_each(|count| count.set(0)));
+/// Counts these afresh.
+pub fn forget_chores(chores: &[Chore]) {
+    CHORES.with(|counts| chores.iter().for_each(|chore| counts[*chore as usize].set(0)));
 }
 
 /// Marks a rare path, so that the simulator can show that it ran.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Position;
 use cellmesh_crdt::planted::{Chore, chore_count};
+use cellmesh_map::Change;
 use itertools::Itertools;
 
 use crate::world::{STEP, World, core_besides};
@@ -168,4 +170,18 @@ fn the_router_weighs_only_a_few_homes_for_each_request_however_long_all_are_late
     clients.iter().for_each(|client| assert_eq!(world.receive(*client, 1000), ["1"; 1000].join("; ")));
     let each = (chore_count(Chore::Weighing) - before) / 4000;
     assert!((1..=20).contains(&each), "{each} for each request");
+}
+
+#[test]
+fn a_late_request_whose_range_is_split_meanwhile_is_still_answered() {
+    let (mut world, [depot, server, _]) = settle();
+    let client = world.connect(depot);
+    assert_eq!(world.run(client, "INCR {t}j"), "1");
+    world.hold_answers(server, depot, LATE);
+    world.send(client, "MSET {t}j 2 {t}k 2");
+    world.pass(STEP * 2);
+    let at = Position::of(b"{t}j").max(Position::of(b"{t}k"));
+    world.map.apply(&Change::Split { slot: world.slot_of("{t}j"), at }).unwrap();
+    world.tell_map(depot);
+    assert_eq!(world.receive(client, 1), "OK");
 }

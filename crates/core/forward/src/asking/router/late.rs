@@ -44,7 +44,9 @@ impl<W: Work> Router<W> {
                 && request.may_wait
                 && !movable.contains(&request.session)
                 && waited >= request.sent_at - request.made_at.min(request.sent_at);
-            let route = &self.routes.list[self.routes.at(request.job.positions[0])];
+            // Its range may have been split since it left.
+            let [index] = self.routes.of(&request.job.positions)[..] else { continue };
+            let route = &self.routes.list[index];
             let is_better = |(best, cost): (PeerIndex, Duration)| best != peer && cost < waited;
             if may_move && route.best(&request.job, &self.peers, now).is_some_and(is_better) {
                 movable.insert(request.session);
