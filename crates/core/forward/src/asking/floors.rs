@@ -145,6 +145,7 @@ struct Lack {
     compared_at: Option<Stamp>,
 }
 
+type Line = VecDeque<(SightingId, Extent)>;
 type FloorIds = SmallVec<[SightingId; 2]>;
 
 /// The floors by key.
@@ -202,7 +203,7 @@ pub(super) struct Floors {
     /// Oldest first.
     sightings: VecDeque<Sighting>,
     /// For each link that any came over, those that have an extent. Both their ids and their extents rise.
-    lines: SmallVec<[(u64, VecDeque<(SightingId, Extent)>); 1]>,
+    lines: SmallVec<[(u64, Line); 1]>,
     index: RefCell<Index>,
     /// By link: how far the base goes on it, and whether its peer has the base.
     folded: SmallVec<[(u64, Extent); 3]>,
