@@ -13,7 +13,7 @@ one vector throughout, they are chosen in one log entry and merged in steps, wit
 | Merge when the last piece has come. | Chunks can come from different snapshots, so the first half may lack a write that is older than one in the second. | The knowledge decides. A sweep also reads a cut key from one snapshot, or one that is written all the time would never come level. |
 | Confirm staged pieces. | `WAIT`, handovers and roll calls would count writes that the peer cannot show. | They free credit, and the confirmation names the keys that it leaves out. |
 | One stage for all senders. | Half from one home and half from another that is behind need never be level. | Pieces lie in *strips*, by sender. A sender goes on from another's only if it covers them. |
-| Keep them in memory. | A link that keeps dropping would never carry the key. | They are notes, and a start finishes a chosen merge before it serves. |
+| Keep them in memory. | A link that keeps dropping would never carry the key. | They are notes, and a chosen merge goes on after a start. |
 | Wait for level knowledge only. | Damage or an earlier release can leave the sender's own key uneven for good. | The sender says how uneven it is, and that counts as level. |
 
 **What went.** Nothing writes shrouds, ties or echoes. Their readers stay, since a store of 0.5.1 may hold half of a key. The types' `arriving` tests read keys that 0.5.1's own code left so.
