@@ -80,6 +80,11 @@ impl Follower {
     }
 }
 
+/// Runs a command at the leader of its key.
+pub async fn run_at_leader(cluster: &Cluster, key: &str, command: &str) -> Result<String> {
+    Follower::connect(&leader(cluster, "core-1", key).await?.0).await?.insist(command).await
+}
+
 async fn served_for_peers(cluster: &Cluster) -> Result<u64> {
     let mut count = 0;
     for cell in cluster.names() {

@@ -8,6 +8,7 @@ use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Command, Cut, PATIENCE, r
 use itertools::{Itertools, iproduct};
 use tokio::time::timeout;
 
+use crate::cluster_clients::run_at_leader;
 use crate::data::noise;
 
 /// Returns its key's new count, and publishes its argument.
@@ -125,6 +126,16 @@ async fn check_large_values(cluster: &Cluster, round: usize) -> Result<()> {
     cluster.wait_until_caught_up().await
 }
 
+async fn check_cluster_ports(cluster: &Cluster, round: usize) -> Result<()> {
+    for key in TAGS.map(|tag| format!("{tag}{round}:led")) {
+        for count in 1..=5 {
+            assert_eq!(run_at_leader(cluster, &key, &format!("INCR {key}")).await?, count.to_string());
+        }
+        everywhere(cluster, format!("GET {key}"), 5).await?;
+    }
+    Ok(())
+}
+
 async fn check_all(cluster: &Cluster, round: usize) -> Result<()> {
     let (cells, operator) = (cluster.names(), ["core-1", "core-2"][round % 2]);
     cluster.change_map(operator, format!("ACL SETUSER clerk on resetpass >word-{round} ~* +@all").as_str()).await?;
@@ -133,6 +144,7 @@ async fn check_all(cluster: &Cluster, round: usize) -> Result<()> {
     futures_util::future::try_join_all(prefixes.iter().map(|at| check_values(cluster, at))).await?;
     cluster.move_to_other_homes(operator, cluster.slot_of(operator, TAGS[round]).await?.id).await?;
     check_large_values(cluster, round).await?;
+    check_cluster_ports(cluster, round).await?;
     check_messages(cluster).await?;
     let crates = (round + 1) * cells.len() * TAGS.len();
     everywhere(cluster, "FT.SEARCH crates * LIMIT 0 0".into(), format!("[{crates}]")).await?;

@@ -13,6 +13,9 @@ use crate::forward::{Job, Outcome, Table};
 use crate::leaders::{Awaited, COPY_TIME, Decision, Uncopied};
 use crate::work::Stop;
 
+/// Answers wake a held reply. Links that come and go do not, so it also looks this often.
+const LOOK_GAP: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
 pub(crate) struct Holding {
     /// The keys of the commands whose replies have yet to be given to a hold.
@@ -166,7 +169,7 @@ impl Session {
         positions.drain(..positions.len().saturating_sub(kept_count));
         *has_script &= !is_settled;
         // Copies come in order, so one that is on time holds up the rest. Notices leave together.
-        let (tick, mut wake_at) = (self.service.config.tick, None);
+        let mut wake_at = None;
         'holds: for Hold { writes, is_late_at, ends_at, .. } in holds.iter_mut() {
             for index in (0..writes.len()).rev() {
                 let awaited = executor.awaited_for(&mut writes[index], *is_late_at, waker, now.uptime);
@@ -174,11 +177,11 @@ impl Session {
                     writes.swap_remove(index);
                     continue;
                 };
-                let look_at = match awaited {
-                    Awaited::Carbon => *is_late_at,
-                    Awaited::Sync | Awaited::Notice => now.uptime + tick / 2,
-                    Awaited::Link => now.uptime + tick * 10,
-                };
+                // A hurry reaches only what is synced.
+                if let Some(lsn) = self.replies.awaited_lsn().filter(|_| awaited == Awaited::Sync) {
+                    executor.replica.wake_when_synced(lsn, waker);
+                }
+                let look_at = if awaited == Awaited::Carbon { *is_late_at } else { now.uptime + LOOK_GAP };
                 wake_at = wake_at.into_iter().chain([look_at]).min();
                 if awaited != Awaited::Notice {
                     break 'holds;

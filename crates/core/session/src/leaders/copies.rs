@@ -30,10 +30,9 @@ pub(crate) struct Uncopied {
     notice: Option<(BTreeSet<CellId>, Arc<Answers>)>,
 }
 
-/// Why a reply may not show a write yet.
+/// Why a reply may not show a write yet. Its connection is woken by the answer to any but the last.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Awaited {
-    /// The connection is woken once that is answered, or is left to sync.
     Carbon,
     Sync,
     Notice,
@@ -141,6 +140,7 @@ impl Executor {
             }
             Some(_) => {
                 drop(progress);
+                self.replica.wake_when_confirmed(waker);
                 self.awaited_without_carbon(write, now >= late_at)
             }
         }

@@ -77,6 +77,7 @@ impl Notices {
                 && let Some((home, answers)) = self.sent.remove(&number)
             {
                 answers.0.lock().insert(home, outcome.into_reply().is_ok());
+                service.executor.replica.note_confirmation();
             }
         }
         let (leaders, replica) = (&service.executor.leaders, &service.executor.replica);
