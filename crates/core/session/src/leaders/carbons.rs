@@ -60,6 +60,8 @@ struct Lane {
     runs: VecDeque<Run>,
     /// The basis of its last carbon, and that one's series.
     told: Option<(Arc<Knowledge>, u64)>,
+    /// The home of its last carbon, and the number of the first since it turned there.
+    home: Option<(CellId, u64)>,
     /// The last basis that other homes were found to have.
     shared: Option<Arc<Knowledge>>,
     /// If the first run waits for sync, when that is next looked at.
@@ -194,9 +196,12 @@ impl Lane {
         if self.shared.as_ref().is_none_or(|shared| !Arc::ptr_eq(shared, basis)) {
             self.shared = homes.have(basis, stretch).then(|| basis.clone());
         }
+        // One that is under way to another home might be lost while this one arrives.
+        let is_ahead = |number: u64| self.home.as_ref().is_some_and(|(_, first)| number >= *first);
         let is_carried = |run: &Run| match run.way {
-            Way::Sent(_, due_at) => now < due_at,
-            way => way != Way::BySync,
+            Way::Sent(number, due_at) => is_ahead(number) && now < due_at,
+            Way::Bridge(number) => is_ahead(number),
+            way => way == Way::Kept,
         };
         self.shared.is_some() && self.runs.iter().all(is_carried)
     }
@@ -303,6 +308,7 @@ impl Carbons {
         };
         let is_told =
             lane.told.replace((basis.clone(), series)).is_some_and(|it| Arc::ptr_eq(&it.0, basis) && it.1 == series);
+        lane.home = lane.home.take().filter(|(last, _)| last == home).or_else(|| Some((home.clone(), *number)));
         let counts = lane.is_founded(basis, stretch, homes, now);
         carbon.add(sheet, !is_told, counts);
         *bytes += sheet.bytes();

@@ -49,8 +49,8 @@ fn run_at_next_leader(world: &mut World, cells: &[&'static str], tag: &str, comm
 fn the_next_leader_has_each_kind_of_write_that_sync_never_brought() {
     let (mut world, old) = world_without_sync(3, "t");
     world.hold(old, TaskKind::Send, false);
-    let before = "MSET {t}gone 1 {t}n 5; SADD {t}set a b; WAIT 2 0";
-    assert_eq!(run_at_cluster_port(&mut world, old, before), "OK; 2; 2");
+    assert_eq!(world.run_at(others(old)[0], "MSET {t}gone 1 {t}n 5; SADD {t}set a b"), "OK; 2");
+    world.pass(SECOND);
     world.hold(old, TaskKind::Send, true);
     let script = r#"EVAL "return redis.call('SET', '{t}found', 'x')" 1 {t}"#;
     for (commands, replies) in [
@@ -101,19 +101,21 @@ fn a_carbon_outlasts_a_loss_of_power_at_all_depots() {
 
 #[test]
 fn a_carbon_that_cannot_be_merged_yet_is_refused_and_never_passed_over() {
-    for lacking in 0..2 {
-        let (mut world, old) = world_without_sync(3, "k");
-        assert_eq!(run_at_once(&mut world, old, "INCR k"), "1");
+    let is_keeper_next = |(key, restarts): (&'static str, bool)| {
+        let (mut world, old) = world_without_sync(3, key);
+        assert_eq!(run_at_once(&mut world, old, &format!("INCR {key}")), "1");
         let keeper = home_with_carbons(&world, old);
         world.hold(keeper, TaskKind::MergeStaged, true);
-        // Either home may be the next to lead.
         world.crash(old);
-        world.reboot(others(old)[lacking]);
-        assert_eq!(run_at_next_leader(&mut world, &others(old), "k", "GET k; DEL k"), "-BEHIND; -BEHIND");
+        restarts.then(|| world.reboot(keeper));
+        let new = leader_among(&mut world, &others(old), &format!("{{{key}}}none"));
+        assert_eq!(run_at_cluster_port(&mut world, new, &format!("GET {key}; DEL {key}")), "-BEHIND; -BEHIND");
         world.hold(keeper, TaskKind::MergeStaged, false);
         world.pass(SECOND * 2);
-        assert_eq!(run_at_next_leader(&mut world, &others(old), "k", "GET k"), "1");
-    }
+        assert_eq!(run_at_cluster_port(&mut world, new, &format!("GET {key}")), "1");
+        new == keeper
+    };
+    assert_eq!(iproduct!(["k", "t", "u", "v"], [false, true]).map(is_keeper_next).unique().count(), 2);
 }
 
 #[test]
@@ -176,6 +178,28 @@ fn a_home_that_is_paused_or_full_holds_up_one_reply_and_the_other_takes_its_carb
 }
 
 #[test]
+fn a_carbon_that_overtakes_one_to_another_home_blocks_no_key() {
+    let (mut world, old) = world_without_sync(3, "k");
+    assert_eq!(run_at_once(&mut world, old, "INCR k"), "1");
+    let first = home_with_carbons(&world, old);
+    world.delay(old, first, SECOND);
+    // The first home has no room for the second, which so goes to the other.
+    let client = world.connect_to_cluster_port(old);
+    for seed in [1_u64, 2] {
+        let noise = (0..2500)
+            .map(|index| format!("{:016x}", (seed << 32 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
+            .join("");
+        world.send(client, &format!("INCR k; SET {{k}}large {noise}"));
+        world.pass(STEP * 2);
+    }
+    world.pass(STEP * 2);
+    assert!(others(old).iter().all(|home| world[home].replica.has_carbons()));
+    assert_eq!(world.take(client), "");
+    world.crash(old);
+    assert_eq!(run_at_next_leader(&mut world, &others(old), "k", "GET k"), "1");
+}
+
+#[test]
 fn a_home_hands_over_its_carbons_with_its_range() {
     for is_mergeable in [true, false] {
         let (mut world, old) = world_without_sync(2, "k");
@@ -193,14 +217,14 @@ fn a_home_hands_over_its_carbons_with_its_range() {
             count = world.take(client).rsplit("; ").find_map(|reply| reply.parse().ok()).unwrap_or(count);
         }
         world.hold(old, TaskKind::Send, true);
-        world.stick_disk(leaver, !is_mergeable);
+        (!is_mergeable).then(|| world.fill_disk(leaver));
         world.pass(SECOND / 5);
         count = world.take(client).rsplit("; ").find_map(|reply| reply.parse().ok()).unwrap_or(count);
         world.crash(old);
-        world.stick_disk(leaver, false);
         world.pass(SECOND * 10);
         let value = run_at_next_leader(&mut world, &others(old), "k", "GET k");
-        assert!(value.parse::<u64>().is_ok_and(|value| count > 0 && value >= count), "{value} after {count}");
+        let is_right = value.parse::<u64>().map_or(!is_mergeable && value == "-BEHIND", |value| value >= count);
+        assert!(count > 0 && is_right, "{value} after {count}");
     }
 }
 
