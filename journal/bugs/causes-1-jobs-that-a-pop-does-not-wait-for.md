@@ -61,6 +61,14 @@ The cost is that a slow link now holds up the pop, and the elements behind it, w
 - So it can in a list, at a leader that does not hold the job's key.
 - A job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
 
+For sets, sorted sets and streams three ways were weighed, and none was built:
+
+| option | what stands in its way |
+| --- | --- |
+| Refuse the pop, or the read of a named key, while the member's write is ahead of its tag and its writer is dark | It needs no stored form, but cannot tell a job's id from any other member. A priority list would stop for days, and so would BullMQ, whose scripts read keys that are mostly missing. |
+| Store precedents in the member's payload, and refuse the pop | It is exact, but one stranded id stops the queue until its ship is back. Schedulers list by score and do not pop, so it misses them. |
+| Park members as a list's elements are | The whole fix. It needs a mark that every command of three types heeds, an index of the marked, listings that may write, and a search for precedents in each `SADD` and `ZADD`. |
+
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
 `an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_popped_id_has_its_job_whenever_…` and `a_dark_ship_pops_no_id_…` show the wait. `a_sorted_sets_id_is_not_popped_while_…` and the two after it are expected to fail.
 `an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag` shows the limit.

@@ -46,6 +46,9 @@ With drains, admissions, holds and releases as well, 2 of 20 seeds refuse a read
 
     tests/promises/check.py --trials none --faults split,move,hold,drain,latency --seconds 70 --gap 0.4 --tail 0 --seed 2002 --pace 0.5
 
+The trial `restarts` failed so in 2 of 4 runs on three processors that a compiler and other clusters shared: 7 and 13 reads of about 40,000, and no value was old. The six that were printed were all `STRICT`.
+In one run they began just after a move of their slot and a ship's return, and in the other among many moves. That fits this bug, and was not traced further.
+
 ## Seen once each, on earlier builds
 
 - A home took a lone `MESH ONCE … INCRBY`, and answered its repeats with `UNCERTAIN` once another home was cut off. So it seems to have forwarded a write to a key that it holds. Seed 1002, round 2. It is not traced.
