@@ -48,7 +48,8 @@ Sets say who belongs, and that matters more than a member that an `UNCERTAIN` po
 | five pauses of 3.2 s, 8 workers, 40 ms round trips, one run | 24 lost | 0 lost of 1,896 given, none twice |
 | a clean restart at 700 ms round trips, on simulated time | 2 lost | 0 |
 
-A waiting pop logs its element a second time, with the vector that it saw, and later the deletion of that note. That was not timed.
+A pop logs its element a second time, with the vector that it saw, and later the deletion of that note. Pipelined `LPOP`s took 198 and 150 µs of three depots' processors, and the same pops in transactions, which have no pledge, 140 and 148.
+That was a `quick` build on a busy machine, so it shows only that the cost is no multiple.
 
 ## What stays
 
