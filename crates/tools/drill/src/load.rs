@@ -26,6 +26,9 @@ const CLOSED_LOOP_DEPTH: usize = 512;
 const OPEN_LOOP_DEPTH: usize = 100_000;
 /// Requests gathered at most before they are sent.
 const BATCH_MAX: usize = 128;
+/// A load that goes to each leader gathers this many for each, if that is more, and has two such batches in flight. Otherwise
+/// nearly every request would take a packet of its own, and the network's rate of packets is all that it would measure.
+const BATCH_PER_LEADER: usize = 16;
 /// Checking a read costs time for each write that its key has had, so reads of the hottest keys are only parsed. Those
 /// keys are checked in full at the end.
 const CHECKED_WRITES_MAX: usize = 256;
@@ -205,14 +208,20 @@ impl Load {
         requests: impl Iterator<Item = (Operation, Command)>,
         per_second: Option<f64>,
     ) -> Result<Vec<Requests>> {
-        let in_flight = Arc::new(Semaphore::new(per_second.map_or(CLOSED_LOOP_DEPTH, |_| OPEN_LOOP_DEPTH)));
+        let spread =
+            if let Routing::Homes(homes) = &self.routing { homes.addresses.len() * BATCH_PER_LEADER } else { 0 };
+        let depth = per_second.map_or(CLOSED_LOOP_DEPTH.max(2 * spread), |_| OPEN_LOOP_DEPTH);
+        let in_flight = Arc::new(Semaphore::new(depth));
         let (start, hasher) = (Instant::now(), RandomState::default());
         let mut sent_ns = 0;
         for (index, (operation, command)) in requests.enumerate() {
             let now = Instant::now();
             let due = per_second.map_or(now, |rate| start + Duration::from_secs_f64(index as f64 / rate));
-            if due > now || in_flight.available_permits() == 0 || index.is_multiple_of(BATCH_MAX) {
+            if due > now || in_flight.available_permits() == 0 || index.is_multiple_of(BATCH_MAX.max(spread)) {
                 flush(&mut sessions).await?;
+            }
+            if in_flight.available_permits() == 0 {
+                drop(in_flight.acquire_many(spread.min(depth) as u32).await?);
             }
             if due > now {
                 sleep_until(due).await;
