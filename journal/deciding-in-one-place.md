@@ -59,6 +59,25 @@ What is left is two commits in a row, and eight hand-overs between threads.
 
 Hurrying only once nearly broke one case. Work that writes nothing may show writes that are later in the log than its own place, so it hurries the links until those are synced too.
 
+## Pipelines
+
+At ordinary ports `XADD` and `EVAL` ran at a tenth of their rate at cluster ports. A range has three leaders and one server, so most decisions were detours, and nothing may be under way beside a detour.
+That rule came from when the router kept order by range. Since [floors](floors-for-keys.md) it knows where each key's requests are, and a request needs only what its own keys have shown.
+
+| option | outcome |
+| --- | --- |
+| Order them by key | `SET {t}job; XADD {t}queue` could make the entry first, at another home. |
+| **Order them by hash tag** | Chosen. A tag has one leader, so it costs a pipeline of decisions nothing. No order between tags was ever kept where the leader is the server. |
+| Let any script be passed, and refuse it if it then finds a key that a later command has used | Where every depot holds everything, a script may use any key, so that would break a promise. |
+| Remember which scripts have never found a key | The next call may. |
+| **Read from the text that it cannot** | Chosen. It covers the scripts of locks and most rate limiters, but not one that puts a key in a variable. Such a script is confined to its tags as on a cluster port, so a wrong reading would give `CROSSSLOT`, and no wrong order. |
+
+An answer from a leader also made a debt and started a check of its range. At a depot that is no home it now makes only a floor, as a steered one does.
+
+On three crowded processors, with `quick` builds, six depots took 3,000 pipelined `XADD`s a second before and 13,000 after, and 2,000 `EVAL`s before and 5,000 to 8,000 after.
+
+The errors that `bench_cluster.py` counts for these two are `BEHIND`. `valkey-benchmark` stops at any error on an ordinary port, and did not. So they are the refusals of requests that were under way when it closed its connections.
+
 ## Several leases
 
 Work over several tags takes all its leases to one home, and so does work that cannot use the first. Two homes may then each hold what the other needs.

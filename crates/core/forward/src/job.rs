@@ -25,6 +25,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// If it finds keys as it runs: where those may lie, beside the hash tags of its positions.
     fn further_reach(&self) -> Option<&[Stretch]>;
 
+    /// Whether that may still grow, so that it could come back for a key that a later request has used.
+    fn may_widen(&self) -> bool;
+
     /// Has that cover these positions too, if it may.
     fn widen(&mut self, found: &[Position]) -> Result<(), Failure>;
 

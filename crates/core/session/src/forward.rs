@@ -14,7 +14,7 @@ use crate::connection::ReadMode;
 use crate::leaders::Stake;
 use crate::notify::Publication;
 use crate::wire::WalkStep;
-use crate::work::{Step, Work};
+use crate::work::{Script, Step, Work};
 
 const SUMS: [&str; 9] =
     ["incr", "incrby", "incrbyfloat", "decr", "decrby", "hincrby", "hincrbyfloat", "zincrby", "json.numincrby"];
@@ -71,6 +71,12 @@ impl cellmesh_forward::Work for Work {
     #[inline]
     fn further_reach(&self) -> Option<&[Stretch]> {
         self.script().filter(|_| self.has_program()).map(|script| script.further_reach().unwrap_or_default())
+    }
+
+    #[inline]
+    fn may_widen(&self) -> bool {
+        let is_confined = |script: &Script| script.passed.as_ref().is_some_and(|table| !table.local.contains(&false));
+        self.has_program() && !self.script().is_some_and(is_confined)
     }
 
     fn widen(&mut self, found: &[Position]) -> Result<(), Failure> {

@@ -205,6 +205,11 @@ impl Command {
         if fits { Ok(()) } else { Err(Failure::wrong_arity(self.name).into()) }
     }
 
+    /// Whether its first argument is its only key, whatever follows.
+    pub fn has_one_key(&self) -> bool {
+        matches!(self.handler, Handler::One(_) | Handler::Many(KeyLayout::First, _))
+    }
+
     /// The indexes in `args` of the keys, repeats included. `args` starts with the command's name.
     ///
     /// If a number of keys is wrong there may be none, and [`Self::run`] then gives the error.

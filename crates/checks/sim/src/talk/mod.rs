@@ -29,6 +29,7 @@ const SESSIONS_PER_CELL: usize = 3;
 /// Only this many of a script's steps are played, waits included.
 const STEPS_MAX: usize = 40;
 const READ_SCRIPT: &str = "return redis.call('SMEMBERS', KEYS[1])";
+const ADD_SCRIPT: &str = "return redis.call('SADD', KEYS[1], ARGV[1])";
 /// Once the faults have ended, every request has had its reply by then.
 const ANSWER_TIME: Duration = Duration::from_secs(60);
 
@@ -232,6 +233,8 @@ impl Talk {
         let words = match verb {
             Verb::Read if self.random.random_ratio(1, 8) => vec!["EVAL_RO", READ_SCRIPT, "1", &name],
             Verb::Read => vec!["SMEMBERS", &name],
+            // It goes to the leader, while the requests around it may go to another home.
+            Verb::Add if id.is_multiple_of(8) => vec!["EVAL", ADD_SCRIPT, "1", &name, &member],
             Verb::Add => vec!["SADD", &name, &member],
             Verb::Remove(_) => vec!["SREM", &name, &member],
             Verb::Pop => vec!["SPOP", &name],

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::peers::{Destinations, HERE};
 use super::route::Own;
-use super::routes::{Routes, Way};
+use super::routes::{Routes, Way, is_one_tag};
 use super::session::Request;
 use super::standing::Standing;
-use crate::{Failure, Work, succession_at};
+use crate::{Failure, Job, Work, succession_at};
 
 /// The least time between two tries of deciding work that a home keeps sending back. It grows while its session gets no answer.
 const RESEND_PAUSE: Duration = Duration::from_millis(5);
@@ -119,6 +119,12 @@ impl Routes {
         let is_last_try = !is_patient || now + last_try >= request.made_at + peers.config.leader_wait();
         let is_unwelcome = is_last_try && (request.has_come_back || has_passed_unlinked);
         request.job.work.set_insisting(is_unwelcome || slow.is_some_and(|it| it != peer));
-        if matches!(way, Way::Usual(server) if server == peer) { way } else { Way::Detour(peer) }
+        let Job { work, positions, .. } = &request.job;
+        let is_on_one_tag = is_one_tag(positions) && work.further_reach().is_none_or(<[_]>::is_empty);
+        match way {
+            Way::Usual(server) if server == peer => way,
+            Way::Usual(_) if is_on_one_tag => Way::Led(peer),
+            _ => Way::Detour(peer),
+        }
     }
 }

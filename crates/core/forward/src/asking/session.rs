@@ -34,7 +34,9 @@ const SECTOR_BITS: u32 = 6;
 pub(super) enum Course {
     /// That is the server of its routes.
     Usual,
-    /// Only that one will do: its leader, its standby, or the one that has all its ranges.
+    /// That home is the [leader](super::leader) of its one hash tag.
+    Led,
+    /// Only that one will do: the leader of one of its tags, its standby, or the one that has all its ranges.
     Detour,
     /// That home is [expected](super::steering) to answer sooner.
     Steered,
@@ -260,6 +262,7 @@ impl<W: Work> Session<W> {
             }
             Way::Usual(peer) => (peer, Course::Usual),
             Way::Steered(peer) => (peer, Course::Steered),
+            Way::Led(peer) => (peer, Course::Led),
             Way::Detour(peer) => (peer, Course::Detour),
             Way::Awaited(_) if request.may_wait => return Some(request),
             Way::Awaited(failure) | Way::None(failure) => {
@@ -342,6 +345,7 @@ impl<W: Work> Session<W> {
             let is_beside = course != Course::Detour && !flight.has_detour;
             let could_overtake = || {
                 self.sides.could_overtake(&request.job, &reach, peer)
+                    || (course == Course::Led && self.sides.has_tag_elsewhere(request.job.positions[0], peer))
                     || (!peers.is_field
                         && peer != HERE
                         && self.sides.of_causes(&request.job).any(|side| side != Some(peer)))
@@ -368,6 +372,9 @@ impl<W: Work> Session<W> {
             probe!("session: a request takes a detour");
             flight.has_detour = true;
         }
+        if course == Course::Led {
+            probe!("session: a decision goes past its range's server");
+        }
         if course == Course::Steered {
             probe!("session: a request is steered to another home");
             peers.census.turns.lock().note(routes.list[indexes[0]].stretch);
@@ -379,7 +386,7 @@ impl<W: Work> Session<W> {
             peers.second_tries.earn();
         }
         // It may come back for keys that later requests use.
-        flight.has_detour |= request.job.work.further_reach().is_some();
+        flight.has_detour |= request.job.work.may_widen();
         let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name

@@ -13,6 +13,7 @@ use super::{Builtin, NOT_AUTHENTICATED, error, once};
 use crate::access::User;
 use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job, Table, is_sum};
+use crate::work::plain_text::names_its_keys;
 use crate::work::{Attempt, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
@@ -183,8 +184,9 @@ impl Transaction {
         if script.programs().next().is_some() {
             let executor = &session.service.executor;
             script.steps.push(Step::Reach(Vec::new()));
-            script.passed = match session.is_on_cluster_port() {
-                // Its client has other connections for other keys.
+            // A cluster client has other connections for other keys.
+            let is_confined = session.is_on_cluster_port() || script.programs().all(|it| names_its_keys(&it.source));
+            script.passed = match is_confined {
                 true => Some(Table { local: vec![true], ..Table::empty() }.into()),
                 false => (!executor.serves_everything()).then(|| session.table.clone()),
             };

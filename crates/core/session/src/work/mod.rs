@@ -9,6 +9,7 @@ mod executor;
 mod listed;
 mod moments;
 mod parking;
+pub(crate) mod plain_text;
 pub(crate) mod precedents;
 mod programs;
 mod reach;

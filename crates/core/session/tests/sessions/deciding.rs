@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Change;
+use itertools::Itertools;
 
 use crate::leaders::{leader_among, others};
 use crate::world::{CORES, FIELD, STEP, World, core_besides};
@@ -114,5 +115,71 @@ fn a_decision_is_woken_by_its_confirmation_and_needs_no_timer() {
             }
         }
         assert_eq!(connection.output(), b"+OK\r\n");
+    }
+}
+
+/// A world whose cells have each used keys of every leader, and a key for each that differs in its hash tag.
+fn with_leases() -> (World, Vec<String>) {
+    let mut world = World::meshed(3);
+    let keys = Vec::from_iter((0..24).map(|number| format!("{{t{number}}}")));
+    for cell in CORES.into_iter().chain([FIELD]) {
+        world.run_at(cell, &keys.iter().map(|key| format!("SET {key}{cell} 1 NX")).join(";"));
+    }
+    world.pass(SECOND);
+    (world, keys)
+}
+
+#[test]
+fn a_pipeline_of_decisions_goes_to_all_their_leaders_at_once() {
+    let (mut world, keys) = with_leases();
+    for command in ["XADD #x * n 1", "SET #lock 1 XX", "EVAL \"return redis.call('INCR',KEYS[1])\" 1 #n"] {
+        for cell in ["a", FIELD] {
+            let began = world.sim.now;
+            let replies = world.run_at(cell, &keys.iter().map(|key| command.replace('#', key)).join(";"));
+            assert!(!replies.split("; ").any(|reply| reply.starts_with('-')), "{replies}");
+            assert!(world.sim.now < began + STEP * 16, "{command} took {:?} at {cell}", world.sim.now - began);
+        }
+    }
+}
+
+#[test]
+fn a_pipeline_keeps_its_order_on_a_tag_whose_leader_is_not_its_server() {
+    let (mut world, keys) = with_leases();
+    for (cell, late) in ["a", FIELD].into_iter().cartesian_product(CORES).filter(|(cell, late)| cell != late) {
+        world.delay(cell, late, STEP * 6);
+        // The script finds a key of its tag, and the last one that of another.
+        let find = "EVAL \"return redis.call('INCR',ARGV[1])\" 1";
+        for (key, other) in keys.iter().circular_tuple_windows() {
+            let [n, m] = [key, other].map(|tag| format!("{tag}{cell}{late}{}", key.replace(['{', '}'], "")));
+            let mut pipeline = format!(
+                "SET {n} 1; EVAL \"return redis.call('INCR',KEYS[1])\" 1 {n}; INCR {n}; {find} {key} {n}; GETSET {n} 9; GET {n}"
+            );
+            let mut expected = "OK; 2; 3; 4; 4; 9".to_owned();
+            if cell != FIELD {
+                (pipeline, expected) = (pipeline + &format!("; {find} {key} {m}; GETSET {m} 5"), expected + "; 1; 1");
+            }
+            assert_eq!(world.run_at(cell, &pipeline), expected, "{cell} with {late} late");
+        }
+        world.delay(cell, late, Duration::ZERO);
+    }
+}
+
+#[test]
+fn no_lock_or_entry_is_made_before_the_earlier_writes_of_its_tag() {
+    let (mut world, keys) = with_leases();
+    for (late, key) in CORES.into_iter().cartesian_product(&keys[..9]) {
+        world.delay(FIELD, late, STEP * 16);
+        let client = world.connect(FIELD);
+        world.send(client, &format!("SET {key}job{late} 1; SET {key}done{late} 1 NX"));
+        for _ in 0..10 {
+            let mut has = |name: &str| {
+                CORES
+                    .iter()
+                    .any(|cell| world.run_at(cell, &format!("MESH READS LOCAL; GET {key}{name}{late}")) == "OK; 1")
+            };
+            assert!(!has("done") || has("job"), "{key} with {late} late");
+        }
+        assert_eq!(world.receive(client, 2), "OK; OK");
+        world.delay(FIELD, late, Duration::ZERO);
     }
 }
