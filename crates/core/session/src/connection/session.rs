@@ -296,7 +296,10 @@ impl Session {
         (self.wake_at, self.command_offset, self.is_waiting_here) = Default::default();
         self.turn_began_at = now.uptime;
         // A cluster port forwards little, and remembers the keys of only so many awaited replies.
-        let may_pile_up = self.replies.awaited_count() > 0 && !self.is_on_cluster_port();
+        // Once the wait has run out, a write that left now would be given up with the rest.
+        let may_pile_up = self.replies.awaited_count() > 0
+            && !self.is_on_cluster_port()
+            && now.uptime < self.deadline.due_at(now.uptime);
         self.replies.spare_bytes = if may_pile_up { self.service.spare_reply_bytes() } else { 0 };
         self.check_presence(now);
         self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);

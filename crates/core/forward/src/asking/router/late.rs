@@ -63,8 +63,9 @@ impl<W: Work> Router<W> {
         }
         if !readers.is_empty() {
             let is_chosen = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if !it.is_question() && readers.contains(&it.session));
-            let reads = self.peers.abandon(peer, is_chosen, now);
-            self.retry_or_fail(reads);
+            for read in self.peers.abandon(peer, is_chosen, now) {
+                self.sessions.land(&read).expect("its session was just found").put_back(read);
+            }
         }
         for index in held.into_iter().filter(|index| !self.routes.checked.contains(index)).collect::<Vec<_>>() {
             self.routes.reckon(index, &mut self.peers, now);
