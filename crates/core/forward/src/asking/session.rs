@@ -82,6 +82,8 @@ pub(super) struct Request<W> {
     pub lease: Lease,
     pub grace: Duration,
     pub has_come_back: bool,
+    /// Whether it has waited for anything but other work: a link, a leader, a fence or a copy.
+    pub was_held_up: bool,
     /// When it last left, and if it is watched, when its [turn](super::pace) should come.
     pub sent_at: Duration,
     pub turn_at: Duration,
@@ -264,7 +266,10 @@ impl<W: Work> Session<W> {
             Way::Steered(peer) => (peer, Course::Steered),
             Way::Led(peer) => (peer, Course::Led),
             Way::Detour(peer) => (peer, Course::Detour),
-            Way::Awaited(_) if request.may_wait => return Some(request),
+            Way::Awaited(_) if request.may_wait => {
+                request.was_held_up = true;
+                return Some(request);
+            }
             Way::Awaited(failure) | Way::None(failure) => {
                 self.fail(&request, failure);
                 return None;
@@ -302,6 +307,7 @@ impl<W: Work> Session<W> {
                     is_fenced |= peers.is_linked(earlier.peer) || !earlier.was_awaited || now < earlier.ends_at;
                 }
             }
+            request.was_held_up |= is_fenced;
             if is_fenced && (!request.may_wait || now < self.shared_until) {
                 self.fail(&request, Failure::Fenced);
                 return None;
@@ -522,19 +528,25 @@ impl<W: Work> Session<W> {
     pub fn put_back(&mut self, mut request: Box<Request<W>>) {
         self.flight.note_return(request.peer);
         request.has_come_back = true;
+        request.was_held_up |= request.may_be_held;
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
     }
 
     /// Takes a request that its replica had no time for. One that was only late in a pipeline that moves is sent again.
     /// Otherwise it is refused, with all behind it that has not started, unless its wait has run out anyway. What is behind
     /// it may then be its client's next pipeline.
-    pub fn handle_overload(&mut self, request: Box<Request<W>>, peers: &mut Destinations<W>) {
+    pub fn handle_overload(&mut self, request: Box<Request<W>>, peers: &mut Destinations<W>, now: Duration) {
         if !request.may_wait {
             return self.fail(&request, Failure::Behind);
         }
         let is_renewed = self.renewed_due_at(peers) > request.due_at + peers.config.ask_interval;
         if is_renewed && !request.is_question() {
             return self.put_back(request);
+        }
+        // A moment in a queue is no overload, if the rest of its time went on another cell.
+        if request.was_held_up && now.saturating_sub(request.sent_at) < request.sent_at.saturating_sub(request.made_at)
+        {
+            return self.fail(&request, Failure::Behind);
         }
         probe!("session: a home has no time for a request");
         self.fail(&request, Failure::Overload);

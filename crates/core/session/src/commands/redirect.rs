@@ -286,9 +286,8 @@ impl Session {
     }
 
     pub fn take_detour(&mut self, detour: Detour, now: Now) -> Next {
-        let is_refused = matches!(detour, Detour::Handover(_) | Detour::Debt | Detour::RollCall(_))
-            && self.is_settled()
-            && self.must_stop_waiting(now);
+        self.awaits_leader = matches!(detour, Detour::Handover(_) | Detour::Debt | Detour::RollCall(_));
+        let is_refused = self.awaits_leader && self.is_settled() && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
             (Detour::Refusal(reply), _) => transaction::refuse(self, reply).into(),
             (Detour::RollCall(_), _) if is_refused => error(LEADER_IS_SILENT).into(),

@@ -37,7 +37,7 @@ pub(crate) struct Admission {
     /// Since when the socket has not been empty. Reading ahead starts that anew.
     unread_since: Option<Duration>,
     reads_ahead: bool,
-    /// When it last had a turn, and the end of the last pause of the whole cell in which a request came.
+    /// When it last had a turn, and the end of the last wait that was not for work: a pause of the whole cell, or another cell.
     looked_at: Duration,
     /// For how long after its arrival a request can start and still be answered within its wait.
     start_time: Duration,
@@ -83,8 +83,8 @@ pub(super) enum Obstacle {
     Work,
     /// The same, but the connection's clock has run since the request arrived, and will end its wait in time.
     Timed,
-    /// A key that a link has yet to bring, which says nothing of the cell's load.
-    Fetch,
+    /// A key that a link has yet to bring, or a leader's handover. That says nothing of the cell's load, also once it is over.
+    OtherCell,
     /// The client itself, which leaves its replies unread or has asked to wait.
     Client,
 }
@@ -161,6 +161,9 @@ impl Admission {
         let looked_at = std::mem::replace(&mut self.looked_at, now);
         if self.next_arrived_at().is_some_and(|at| looked_at < at && at + config.queue_time_max < resumed_at) {
             self.resumed_at = resumed_at;
+        }
+        if obstacle == Obstacle::OtherCell {
+            self.resumed_at = now;
         }
         let late = too_long(self.next_arrived_at().map(|at| at.max(self.resumed_at)));
         if let Some(spell) = late.clone().or_else(|| too_long(self.unread_since)) {

@@ -120,6 +120,8 @@ pub(crate) struct Session {
     pub waited_since: Duration,
     /// Whether the last turn left a command waiting for this cell's replica.
     pub(super) is_waiting_here: bool,
+    /// Whether that is for a leader.
+    pub awaits_leader: bool,
     /// Whether this turn leaves a write that the replica is too busy for.
     pub(super) awaits_disk: bool,
     /// Whether the command at hand has let waiting clients go first.
@@ -188,6 +190,7 @@ impl Session {
             heard_at: None,
             waited_since: Duration::ZERO,
             is_waiting_here: false,
+            awaits_leader: false,
             awaits_disk: false,
             has_yielded: false,
             resends: Resends::default(),
@@ -293,7 +296,7 @@ impl Session {
     }
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
-        (self.wake_at, self.command_offset, self.is_waiting_here) = Default::default();
+        (self.wake_at, self.command_offset, self.is_waiting_here, self.awaits_leader) = Default::default();
         self.turn_began_at = now.uptime;
         // A cluster port forwards little, and remembers the keys of only so many awaited replies.
         // Once the wait has run out, a write that left now would be given up with the rest.

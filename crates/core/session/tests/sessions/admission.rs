@@ -255,3 +255,31 @@ fn an_operators_command_is_refused_only_behind_another_refusal() {
         assert_eq!(after_pings(&world.receive(client, 442)), format!("PONG {replies}"));
     }
 }
+
+#[test]
+fn pipelines_that_have_waited_for_a_ships_link_are_no_overload() {
+    let mut world = World::meshed(2);
+    world.return_with("SET {own}k 1");
+    let ([home, _], wait) = (world.homes("{own}k"), Duration::from_millis(2300));
+    CORES.into_iter().for_each(|core| world.hold_fetches(FIELD, core, wait));
+    let clients = (0..16).map(|_| world.connect(home)).collect_vec();
+    let pipeline = format!("MESH READS STRICT; GET {{own}}k; {}", repeated("PING", 3000));
+    clients.iter().for_each(|client| world.send(*client, &pipeline));
+    world.pass(wait - STEP * 10);
+    assert_eq!(world.take(clients[0]), "OK");
+    clients.iter().for_each(|client| assert!(!world.receive(*client, 3001).contains("OVERLOAD")));
+}
+
+#[test]
+fn a_request_whose_time_has_gone_on_a_silent_home_is_no_overload_at_the_next() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "GET k"), "nil");
+    [first, second].into_iter().for_each(|home| world.hold(home, TaskKind::Home, true));
+    world.send(client, "GET k");
+    world.pass(Duration::from_millis(2200));
+    world.tell_link_down(FIELD, first);
+    world.pass(Duration::from_millis(300));
+    world.hold(second, TaskKind::Home, false);
+    assert_eq!(world.receive(client, 1), "-BEHIND");
+}

@@ -323,7 +323,7 @@ impl<W: Work> Router<W> {
     /// Ends the writes among these requests, whose answers are no longer expected, and has the reads sent again.
     pub(super) fn retry_or_fail(&mut self, unanswered: Vec<Box<Request<W>>>) {
         let mut later_writes = BTreeMap::<SessionId, Vec<Box<Request<W>>>>::new();
-        for request in unanswered.into_iter().rev() {
+        for mut request in unanswered.into_iter().rev() {
             let Some(session) = self.sessions.land(&request) else { continue };
             let later = later_writes.entry(request.session).or_default();
             if request.job.is_write {
@@ -335,6 +335,7 @@ impl<W: Work> Router<W> {
                 // Run again, it could show a write that its session sent after it.
                 session.fail(&request, Failure::Interrupted);
             } else {
+                request.was_held_up = true;
                 session.put_back(request);
             }
         }

@@ -405,7 +405,7 @@ impl<W: Work> Router<W> {
                 return Err(WireError::BadReply);
             }
             Answer::Failed(reason) => session.fail(&request, Failure::Refused(reason)),
-            Answer::Overloaded => session.handle_overload(request, &mut self.peers),
+            Answer::Overloaded => session.handle_overload(request, &mut self.peers, now),
             _ if session.is_shed(&request) => session.fail(&request, Failure::Overload),
             _ if request.is_question() => session.fail(&request, Failure::Loading),
             _ if request.is_overdue => session.fail(&request, Failure::Behind),
