@@ -15,6 +15,8 @@ pub(crate) mod steering {
     pub const MARGIN: Duration = Duration::from_millis(25);
     /// A request that has had no answer for this long, beyond two round trips, goes to a better home if it has not started.
     pub const LATE: Duration = Duration::from_millis(50);
+    /// A session that has been held up is not held up for steering until this many times as long has passed.
+    pub const REST_PER_STALL: u32 = 4;
     /// How long a write usually takes to reach another of three homes.
     pub const COPY_TIME: Duration = Duration::from_millis(100);
     /// A home that is sent nothing is expected to be twice as quick after each of these, until one read tries it again.

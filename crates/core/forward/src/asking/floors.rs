@@ -14,8 +14,8 @@ use std::cell::{Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Knowledge, Spans, Vector};
+use cellmesh_crdt::planted::{self, Bug, Chore};
+use cellmesh_crdt::{Knowledge, Position, Spans, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 use itertools::{Either, Itertools};
@@ -40,6 +40,9 @@ const KEYS_NAMED_MAX: usize = 16;
 const STRETCHES_MAX: usize = 8;
 /// A base of more stretches is not compared with each new report.
 const STRETCHES_COMPARED_MAX: usize = 64;
+
+/// A request has this many sightings compared with what its replica has.
+const COMPARED_MAX: usize = 4;
 
 const NO_LINK: u64 = OWN_LINK - 1;
 
@@ -208,7 +211,7 @@ pub(super) struct Floors {
     /// By link: how far the base goes on it, and whether its peer has the base.
     folded: SmallVec<[(u64, Extent); 3]>,
     footings: SmallVec<[(u64, Footing); 3]>,
-    lacks: RefCell<SmallVec<[(u64, Lack); 3]>>,
+    lacks: SmallVec<[(u64, Lack); 3]>,
     /// The link and the time of the youngest sighting in the base.
     last_folded: Option<(u64, Duration)>,
     last_id: SightingId,
@@ -346,6 +349,10 @@ impl Floors {
             let is_later = |extent: &Extent| find(&self.folded, link).is_none_or(|it| it.report < extent.report);
             extent.filter(is_later).into_iter().for_each(|extent| put(&mut self.folded, link, extent));
         }
+        // Only a link in use is compared, so this forgets those that had ended before.
+        self.folded.retain(|(link, _)| {
+            *link == source || find(&self.footings, *link).is_some() || find(&self.lacks, *link).is_some()
+        });
         self.raise_base_from(source, &known, edition);
         self.draw_lines();
         let first = self.sightings.front().map_or(SightingId::MAX, |it| it.id);
@@ -371,9 +378,17 @@ impl Floors {
 
     /// The same, less most of what the link's peer is known to have.
     #[inline]
-    pub fn lacked_over<W>(&self, stretch: Stretch, link: &LinkForwarder<W>) -> Knowledge {
+    pub fn lacked_over(&self, stretch: Stretch, link: u64) -> Knowledge {
         let Some(first) = self.first_lacked(link) else { return Knowledge::default() };
-        self.join_over(stretch, |id| id >= first && sighting(&self.sightings, id).link != link.facts.id)
+        self.join_over(stretch, |id| id >= first && sighting(&self.sightings, id).link != link)
+    }
+
+    /// What was shown anywhere in a stretch, as far as it was also reported at this position. The parts of a tag that was split
+    /// have their writes apart, so a need for any more might never be met there.
+    pub fn lacked_at(&self, position: Position, stretch: Stretch, link: u64) -> Vector {
+        let (lacked, key) = (self.lacked_over(stretch, link), Place::at(position).stretch.span());
+        let (most, own) = (lacked.most(&stretch.span()), lacked.least(&key));
+        if own.covers(&most) { own } else { most.meet(&self.index.borrow_mut().raise_top(&self.sightings).least(&key)) }
     }
 
     fn join_over(&self, stretch: Stretch, counts: impl Fn(SightingId) -> bool) -> Knowledge {
@@ -392,33 +407,45 @@ impl Floors {
         need
     }
 
-    /// The first sighting that the link's peer may lack. Each is found to be there only once, so after a spell of steering
-    /// a range soon costs no more than in the calm.
+    /// The first sighting that the link's peer may lack, as far as they have been compared.
     #[inline]
-    pub fn first_lacked<W>(&self, link: &LinkForwarder<W>) -> Option<SightingId> {
-        let id = link.facts.id;
-        if self.lines.iter().all(|(its, _)| *its == id) {
+    pub fn first_lacked(&self, link: u64) -> Option<SightingId> {
+        if self.lines.iter().all(|(its, _)| *its == link) {
             return None;
         }
-        let (oldest, mut lacks) = (self.sightings.front()?.id, self.lacks.borrow_mut());
-        let lack = find(&lacks, id).unwrap_or_default();
-        if lack.first > self.last_id || (lack.compared_at == Some(link.last_report) && lack.first >= oldest) {
-            return Some(lack.first).filter(|first| *first <= self.last_id);
+        let first = find(&self.lacks, link).map_or(0, |lack| lack.first).max(self.sightings.front()?.id);
+        (first <= self.last_id).then_some(first)
+    }
+
+    /// Compares a few more with what the link has reported. Each is found there only once, so after a spell of steering
+    /// a range soon costs no more than in the calm.
+    #[inline]
+    pub fn compare<W>(&mut self, link: &LinkForwarder<W>) {
+        let id = link.facts.id;
+        let is_stuck = || find(&self.lacks, id).is_some_and(|lack| lack.compared_at == Some(link.last_report));
+        let Some(first) = self.first_lacked(id).filter(|_| !is_stuck()) else { return };
+        let (mut lack, mut compared_count) = (Lack { first, compared_at: None }, 0);
+        while lack.first <= self.last_id && compared_count < COMPARED_MAX {
+            let next = sighting(&self.sightings, lack.first);
+            if next.link != id {
+                planted::count_chore(Chore::Weighing);
+                compared_count += 1;
+                if !next.known.lie_in(&link.shown.get()) {
+                    lack.compared_at = Some(link.last_report);
+                    break;
+                }
+            }
+            lack.first += 1;
         }
-        let mut unknown = self.sightings.range((lack.first.max(oldest) - oldest) as usize..);
-        let first = unknown.find(|it| it.link != id && !it.known.lie_in(&link.shown.get())).map(|it| it.id);
-        let compared_at = first.map(|_| link.last_report);
-        put(&mut lacks, id, Lack { first: first.unwrap_or(self.last_id + 1), compared_at });
-        first
+        put(&mut self.lacks, id, lack);
     }
 
     /// When another replica last showed something in a stretch that the link's peer may lack.
     #[inline]
-    pub fn last_lacked<W>(&self, stretch: impl FnOnce() -> Stretch, link: &LinkForwarder<W>) -> Option<Duration> {
-        let id = link.facts.id;
+    pub fn last_lacked(&self, stretch: impl FnOnce() -> Stretch, id: u64) -> Option<Duration> {
         let in_base = self.last_folded.filter(|(its, _)| *its != id && find(&self.footings, id) != Some(Footing::Has));
         let in_base = in_base.map(|(_, at)| at);
-        let Some(first) = self.first_lacked(link) else { return in_base };
+        let Some(first) = self.first_lacked(id) else { return in_base };
         let (stretch, index) = (stretch(), self.index());
         let is_wide = stretch.start < stretch.end && index.meeting(stretch).nth(KEYS_NAMED_MAX).is_some();
         let ids = match is_wide {
@@ -465,10 +492,15 @@ impl Floors {
     pub fn disown(&mut self, link: u64) {
         self.index.get_mut().sort(&self.sightings);
         self.sightings.iter_mut().filter(|it| it.link == link).for_each(|it| it.link = NO_LINK);
-        self.lacks.get_mut().clear();
-        self.footings.clear();
-        self.folded.retain(|(its, _)| *its != link);
+        self.forget_link(link);
         self.draw_lines();
+    }
+
+    /// The link has ended.
+    pub fn forget_link(&mut self, link: u64) {
+        self.lacks.retain(|(its, _)| *its != link);
+        self.footings.retain(|(its, _)| *its != link);
+        self.folded.retain(|(its, _)| *its != link);
     }
 
     fn forget_links(&mut self) {
@@ -516,10 +548,9 @@ fn find<T: Copy>(list: &[(u64, T)], link: u64) -> Option<T> {
     list.iter().find(|(id, _)| *id == link).map(|(_, value)| *value)
 }
 
-/// Links that have ended make way for new ones.
 fn put<T: Copy>(list: &mut SmallVec<[(u64, T); 3]>, link: u64, value: T) {
-    const LINKS_MAX: usize = 6;
-    list.retain(|(id, _)| *id != link);
-    list.truncate(LINKS_MAX - 1);
-    list.insert(0, (link, value));
+    match list.iter_mut().find(|(id, _)| *id == link) {
+        Some((_, old)) => *old = value,
+        None => list.push((link, value)),
+    }
 }

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use crate::config::steering::{CAUTIOUS_HALF_LIFE, HALF_LIFE, LATE};
 
+/// No look at a link judges more requests.
+const JUDGED_MAX: usize = 32;
+
 /// A request that has left.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Watched {
@@ -61,7 +64,9 @@ impl Pace {
             let waited = self.first_turn_at().map_or(Duration::ZERO, |at| now.saturating_sub(at));
             (self.judged_count, self.sweeps_at) = (0, now + (waited / 2).max(LATE / 2));
         }
-        let due = Vec::from_iter(self.watched.range(self.judged_count..).copied().take_while(|it| it.turn_at <= time));
+        let due = Vec::from_iter(
+            self.watched.range(self.judged_count..).copied().take(JUDGED_MAX).take_while(|it| it.turn_at <= time),
+        );
         self.judged_count += due.len();
         due
     }
@@ -89,6 +94,11 @@ impl Pace {
         let awaited_since = self.given_up_at.into_iter().chain(self.first_turn_at()).min();
         let half_life = if is_write || awaited_since.is_some() { CAUTIOUS_HALF_LIFE } else { HALF_LIFE };
         self.usual(half_life, now).max(awaited_since.map_or(Duration::ZERO, |at| now.saturating_sub(at)))
+    }
+
+    /// What answers have lately taken.
+    pub fn last_usual(&self) -> Duration {
+        self.usual
     }
 
     #[inline]

@@ -20,7 +20,7 @@ use super::order::Sides;
 use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use super::standing::Standing;
-use crate::config::steering::WALK_REST;
+use crate::config::steering::{REST_PER_STALL, WALK_REST};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Cause, Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
@@ -84,6 +84,8 @@ pub(super) struct Request<W> {
     pub has_come_back: bool,
     /// Whether it has waited for anything but other work: a link, a leader, a fence or a copy.
     pub was_held_up: bool,
+    /// Whether it may wait in order to reach a quicker home.
+    pub may_stall: bool,
     /// When it last left, and if it is watched, when its [turn](super::pace) should come.
     pub sent_at: Duration,
     pub turn_at: Duration,
@@ -125,6 +127,9 @@ pub(super) struct Session<W> {
     pub mailbox: Arc<Mailbox>,
     /// The requests that have yet to leave, in order.
     pub queue: VecDeque<Box<Request<W>>>,
+    /// Since when there have been any, and when the session has rested from the last such spell.
+    queued_since: Option<Duration>,
+    rested_at: Duration,
     /// What goes to the mailbox when the router is unlocked.
     pub outcomes: Vec<(Ticket, Outcome)>,
     /// Where it may have seen more than any cell in reach has.
@@ -189,6 +194,8 @@ impl<W: Work> Session<W> {
             outcomes,
             lost,
             has_given_up,
+            queued_since: None,
+            rested_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             shared_until: Duration::ZERO,
             last_shed: 0,
@@ -212,9 +219,19 @@ impl<W: Work> Session<W> {
     pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) {
         while let Some(request) = self.queue.pop_front() {
             if let Some(request) = self.send(request, routes, peers, now) {
+                self.queued_since.get_or_insert(now);
                 return self.queue.push_front(request);
             }
         }
+        if let Some(since) = self.queued_since.take() {
+            self.rested_at = now + now.saturating_sub(since) * REST_PER_STALL;
+        }
+    }
+
+    /// Whether steering may hold it up now. If one wait followed another, it would run at the pace of its slowest home after all.
+    #[inline]
+    pub fn may_stall(&self, now: Duration) -> bool {
+        self.queue.is_empty() && now >= self.rested_at
     }
 
     /// Returns the request if it has to wait.
@@ -423,7 +440,7 @@ impl<W: Work> Session<W> {
         let link = peers[peer].link.as_mut().expect("a way has a link");
         link.tell_time_to_pass(flight.stream, passed_ms);
         link.tell_causes(flight.stream, causes);
-        request.sent_at = now;
+        (request.sent_at, request.may_stall) = (now, false);
         request.is_watched = request.is_steerable || (request.may_be_held && peer != HERE);
         let late_at = request.is_watched.then(|| now + link.lateness());
         link.send(request, (flight.stream, leg), is_spared, user, now);

@@ -6,6 +6,7 @@
 //! session's writes to the whole tag, since a pop must show those.
 //!
 //! This runs under the router's one lock, and most of all in trouble. So a request weighs at most two homes, unless it has been late.
+//! A request that waits holds up all behind it in its session. So steering makes one wait only if that session has [rested](super::session::Session::may_stall).
 
 use std::time::Duration;
 
@@ -72,16 +73,27 @@ impl Route {
             return way_to(present);
         }
         let other = match present == server {
-            _ if request.has_come_back => self.best(job, peers, now).map(|(best, _)| best),
+            _ if request.has_come_back => self.best(job, cost, peers, now),
             true => self.rival(peers, now),
             false => Some(server),
         };
         // What the other must still be sent only adds to its cost, so that is looked up last.
         let other = other.filter(|other| *other != present && self.pace_of(*other, job.is_write, peers, now) < cost);
         match other.map(|other| (other, self.cost(job, other, peers, now))) {
-            Some((other, its)) if pin.is_none() && its < cost => way_to(other),
+            Some((other, its)) if pin.is_none() && its < cost => {
+                // The first write to a home waits until this cell's disk has noted that.
+                let may_go = !job.is_write
+                    || request.may_stall
+                    || matches!(peers.admit_write(other, self.stretch, Duration::ZERO), Ok(true));
+                way_to(if may_go { other } else { present })
+            }
             // A busy key always has a request under way, and would never leave a slow home.
-            Some((_, its)) if request.may_wait && its + LATE < cost => {
+            Some((_, its))
+                if request.may_wait
+                    && request.may_stall
+                    && its + LATE < cost
+                    && now < request.made_at + cost + LATE =>
+            {
                 probe!("session: a busy key waits to leave its home");
                 Way::Awaited(Failure::Behind)
             }
@@ -104,17 +116,23 @@ impl Route {
         peer
     }
 
-    /// The home that is expected to answer first, and its cost.
+    /// The home that is expected to answer first, if that is within this time.
     pub(super) fn best<W: Work>(
         &self,
         job: &Job<W>,
+        time: Duration,
         peers: &Destinations<W>,
         now: Duration,
-    ) -> Option<(PeerIndex, Duration)> {
+    ) -> Option<PeerIndex> {
         let will_do =
             |peer: &PeerIndex| (self.server == Some(*peer) && peers.is_linked(*peer)) || self.is_fit(*peer, peers);
         let homes = self.homes().map(|home| home.peer).filter(will_do);
-        homes.map(|peer| (peer, self.cost(job, peer, peers, now))).min_by_key(|(_, cost)| *cost)
+        let quick = homes.filter(|peer| self.pace_of(*peer, job.is_write, peers, now) < time);
+        quick
+            .map(|peer| (self.cost(job, peer, peers, now), peer))
+            .min()
+            .filter(|(cost, _)| *cost < time)
+            .map(|(_, peer)| peer)
     }
 
     #[inline]
@@ -136,8 +154,10 @@ impl Route {
     fn cost<W: Work>(&self, job: &Job<W>, peer: PeerIndex, peers: &Destinations<W>, now: Duration) -> Duration {
         let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
         let place = |at| if job.is_write && job.work.enqueues() { Place::tag_of(at) } else { Place::at(at) };
-        let shown_at =
-            job.positions.iter().filter_map(|at| self.floors.last_lacked(|| place(*at).within(self.stretch), link));
+        let shown_at = job
+            .positions
+            .iter()
+            .filter_map(|at| self.floors.last_lacked(|| place(*at).within(self.stretch), link.facts.id));
         let copy_time = || COPY_TIME * (self.homes().count().max(3) as u32 - 2);
         let copy_wait = shown_at.max().map_or(Duration::ZERO, |at| (at + copy_time()).saturating_sub(now));
         copy_wait + self.pace_of(peer, job.is_write, peers, now)

@@ -4,9 +4,9 @@
 //! | a session's late requests at one home | |
 //! | --- | --- |
 //! | only reads, within the [budget](crate::asking::pace::SecondTries) | They go to another home at once. |
-//! | any others | The home is asked to send back those that it has not started. A write that may have started goes nowhere else. |
+//! | any others, if the session has rested | The home is asked to send back those that it has not started. A write that may have started goes nowhere else. |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::probe;
@@ -15,7 +15,7 @@ use super::Router;
 use crate::Work;
 use crate::asking::link::Sent;
 use crate::asking::peers::PeerIndex;
-use crate::config::steering::{HELD_LONG, TICK};
+use crate::config::steering::{FACTOR, HELD_LONG, TICK};
 
 impl<W: Work> Router<W> {
     /// Looks at every link, and notes when to do so again.
@@ -33,32 +33,38 @@ impl<W: Work> Router<W> {
         let link = self.peers[peer].link.as_mut().expect("only a link in use is looked at");
         let due = link.pace.take_due(now.saturating_sub(link.lateness()), now);
         let link = self.peers[peer].link.as_ref().expect("it was just found");
-        let (mut held, mut movable) = (BTreeSet::new(), BTreeSet::new());
+        let (mut held, mut movable) = (BTreeSet::new(), BTreeMap::new());
         for request in due.iter().filter_map(|watched| link.watched(watched)) {
             let waited = now - request.sent_at;
-            if request.may_be_held && waited >= HELD_LONG {
+            // A home that is slow for all need not be holding it.
+            if request.may_be_held && waited >= HELD_LONG + link.pace.last_usual() * FACTOR {
                 held.extend(self.routes.of(&request.job.positions));
             }
+            let Some(session) = self.sessions.get(request.session) else { continue };
             // One that keeps coming back waits longer each time, so that it ends somewhere.
             let may_move = request.is_steerable
                 && request.may_wait
-                && !movable.contains(&request.session)
+                && !movable.contains_key(&request.session)
                 && waited >= request.sent_at - request.made_at.min(request.sent_at);
             // Its range may have been split since it left.
             let [index] = self.routes.of(&request.job.positions)[..] else { continue };
-            let route = &self.routes.list[index];
-            let is_better = |(best, cost): (PeerIndex, Duration)| best != peer && cost < waited;
-            if may_move && route.best(&request.job, &self.peers, now).is_some_and(is_better) {
-                movable.insert(request.session);
+            let (read_count, may_stall) = (session.flight.only_reads_at(peer), session.may_stall(now));
+            if may_move
+                && (may_stall || read_count.is_some())
+                && self.routes.list[index].best(&request.job, waited, &self.peers, now).is_some_and(|best| best != peer)
+            {
+                movable.insert(request.session, (read_count, may_stall));
             }
         }
         // All of a session's go together, so that those on one key keep their order.
         let mut readers = BTreeSet::new();
-        for session in movable {
-            let read_count = self.sessions.withdraw_from(session, peer, &mut self.peers);
+        for (session, (read_count, may_stall)) in movable {
             if read_count.is_some_and(|count| self.peers.second_tries.spend(count)) {
                 probe!("session: a late read goes to a second home");
                 readers.insert(session);
+            }
+            if may_stall || readers.contains(&session) {
+                self.sessions.withdraw_from(session, peer, &mut self.peers);
             }
         }
         if !readers.is_empty() {

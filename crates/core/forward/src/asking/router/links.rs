@@ -36,7 +36,8 @@ impl<W: Work> Router<W> {
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
         let peer = self.peers.index_of(cell);
-        if self.peers.any_link(peer).is_some() {
+        if let Some(link) = self.peers.any_link(peer) {
+            self.routes.list.iter_mut().for_each(|route| route.floors.forget_link(link.facts.id));
             self.peers.census.causes.handle_link_down(cell, now.uptime);
         }
         let requests = self.peers.any_link(peer).into_iter().flat_map(LinkForwarder::requests);
