@@ -428,3 +428,27 @@ async fn a_home_whose_queues_keep_several_depots_waiting_says_that_it_is_slow() 
         result = cluster.wait_until("the home says that it is slow", is_slow) => result,
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_one_user_takes_little_of_a_ships_line_however_many_there_are() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let set_user = |number: usize, round: usize| {
+        let hash = String::from_iter(noise(number + 1000 * round, 32).bytes().map(|byte| format!("{byte:02x}")));
+        command!["ACL", "SETUSER", format!("clerk{number}"), "reset", format!("#{hash}"), format!("~round{round}")]
+    };
+    let change_bytes = async |round: usize| {
+        let before = cluster.relay.traffic("field-1");
+        cluster.run("core-1", set_user(0, round)).await?;
+        let has_it = || async {
+            ensure!(cluster.run("field-1", "ACL GETUSER clerk0").await?.contains(&format!("round{round}")));
+            Ok(())
+        };
+        cluster.wait_for("the ship to have the change", has_it).await?;
+        anyhow::Ok(cluster.relay.traffic("field-1").since(before).received_bytes)
+    };
+    run_all(&cluster, "core-1", (1..200).map(|number| set_user(number, 0))).await?;
+    change_bytes(1).await?;
+    let bytes = change_bytes(2).await?;
+    ensure!(bytes < 4000, "it took {bytes} bytes");
+    Ok(())
+}

@@ -87,6 +87,7 @@ impl Map {
                 }
             }
             Change::RecallSettings(settings) => self.join_settings(settings),
+            Change::JoinRanges(claims) => self.join_ranges(claims),
             Change::Heard(cells) => self.note_heard(cells),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }

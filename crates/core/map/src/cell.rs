@@ -1,6 +1,6 @@
 //! What the map records about one cell.
 
-use cellmesh_crdt::{CellId, Spans, Tier};
+use cellmesh_crdt::{CellId, Span, Spans, Tier};
 use serde::{Deserialize, Serialize};
 
 use crate::{Stretch, Version};
@@ -124,6 +124,11 @@ impl Cell {
     /// The version that last changed this entry.
     pub fn changed(&self) -> Version {
         self.changed
+    }
+
+    /// Whether it may speak of all of this span.
+    pub fn was_granted(&self, span: &Span) -> bool {
+        self.is_core() || self.granted.gaps(span).next().is_none()
     }
 
     /// Whether it is a core cell.

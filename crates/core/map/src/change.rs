@@ -8,7 +8,7 @@ use crate::{Awaited, CellSpec, DiskId, RoundStep, Settings, SlotId, Step, Stretc
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// One map range as the cell knew it. It may have split since.
+    /// One map range as the cell knew it. It may have been split or joined since.
     pub stretch: Stretch,
     /// The request has no effect where the map has moved on from this version.
     pub version: Version,
@@ -129,6 +129,8 @@ pub enum Change {
     },
     /// Joins in settings that the voters once had.
     RecallSettings(Settings),
+    /// Makes one range of those in each claim, if they are alike. Each claim has the version of the map that showed them so.
+    JoinRanges(Vec<Claim>),
 }
 
 impl Change {

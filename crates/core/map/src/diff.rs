@@ -80,7 +80,7 @@ impl Diff {
                     range.put(member);
                 }
             }
-            map.ranges.insert(range.stretch.start, range);
+            map.put_range(range);
         }
         if !self.pins.is_empty() {
             Arc::make_mut(&mut map.pins).extend(self.pins.iter().copied());
@@ -116,6 +116,19 @@ impl Map {
     pub(crate) fn blank(cluster: ClusterId, version: Version, policy: Arc<Policy>) -> Self {
         let (cells, slots, ranges) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         Self { cluster, version, policy, cells, slots, ranges, pins: Arc::default(), tokens: VecDeque::new() }
+    }
+
+    /// Whether anything has changed after this version but for what field cells hold, and collection.
+    pub fn has_news_for_all_since(&self, since: Version) -> bool {
+        let is_news = |cell: &Cell| {
+            cell.is_core() || cell.disk.is_none() || cell.announced > since || !cell.spec.neighbors.is_empty()
+        };
+        let has_other_homes = |range: &Range| range.wiped > since || range.homes().any(|home| home.changed > since);
+        self.policy.changed > since
+            || self.slots().any(|slot| slot.changed > since)
+            || self.cells.values().any(|cell| cell.changed > since && is_news(cell))
+            || self.ranges().any(|range| range.changed > since && has_other_homes(range))
+            || self.pins.values().any(|version| *version > since)
     }
 
     /// What a cell with that version needs to reach this one.

@@ -9,6 +9,7 @@ mod balance;
 mod cell;
 mod change;
 mod diff;
+mod joining;
 mod limits;
 mod lost_homes;
 mod map;

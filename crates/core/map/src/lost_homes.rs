@@ -69,6 +69,16 @@ impl Range {
         self.field_term(cell) > 0 || self.lost_homes().iter().any(|lost| lost.cell == *cell)
     }
 
+    /// Takes over the terms that have ended in a range which is joined to this one. Their cells are listed in neither.
+    pub(crate) fn take_ended_terms(&mut self, other: &Self) {
+        if let History::Disturbed { restored, .. } = &other.history {
+            let own = self.history.disturb().1;
+            for (cell, version) in restored {
+                own.entry(cell.clone()).and_modify(|own| *own = (*version).max(*own)).or_insert(*version);
+            }
+        }
+    }
+
     /// Nobody has issued stock in a range that was never served.
     pub(crate) fn begin_term(&mut self, cell: &CellId, version: Version) {
         if self.history != History::New {

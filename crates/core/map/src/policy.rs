@@ -26,9 +26,9 @@ pub(crate) struct Policy {
 impl Policy {
     /// With only the settings that changed after that version. The balancer changes the rest all the time.
     pub fn news_since(&self, since: Version) -> Arc<Self> {
-        let mut news = self.clone();
-        Arc::make_mut(&mut news.settings).retain(|_, (version, _)| *version > since);
-        Arc::new(news)
+        let news = self.settings.iter().filter(|(_, (version, _))| *version > since);
+        let settings = Arc::new(news.map(|(name, dated)| (name.clone(), dated.clone())).collect());
+        Arc::new(Self { settings, ..self.clone() })
     }
 
     /// Such news, with the older settings put back.

@@ -73,7 +73,7 @@ impl From<Members> for Vec<Member> {
     }
 }
 
-/// A map range. Borders are never taken away, so a range only ever splits.
+/// A map range. It may split, and be [joined](crate::Change::JoinRanges) to its like.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
     /// Its positions.

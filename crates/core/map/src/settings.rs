@@ -17,7 +17,7 @@ use crate::{Map, Refusal, Version};
 /// Orders the changes to settings: their time in Unix milliseconds, or one more than the last if that is higher.
 pub type Revision = u64;
 
-/// Every cell keeps the table, and each change sends it over every field cell's link.
+/// Every cell keeps the table, and a new one gets it whole over its link.
 const BYTES_MAX: usize = 512 << 10;
 /// New users and indexes leave this much to revocations, passwords and the like.
 const RESERVED_BYTES: usize = 32 << 10;
@@ -86,6 +86,13 @@ impl Settings {
     pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Setting)> {
         let from = self.0.range(prefix.to_owned()..);
         from.map_while(move |(name, setting)| Some((name.strip_prefix(prefix)?, setting)))
+    }
+
+    /// The entries that have changed after this revision.
+    #[must_use]
+    pub fn since(&self, revision: Revision) -> Self {
+        let news = self.0.iter().filter(|(_, setting)| setting.revision > revision);
+        Self(Arc::new(news.map(|(name, setting)| (name.clone(), setting.clone())).collect()))
     }
 
     /// Adds an entry, unless a greater one has that name.
@@ -207,8 +214,14 @@ impl Map {
         Settings(Arc::new(entries.collect()))
     }
 
-    pub(crate) fn finished_protocol(&self) -> Option<u8> {
+    /// As [`Settings::finished_protocol`].
+    pub fn finished_protocol(&self) -> Option<u8> {
         self.policy.settings.get(FINISHED_PROTOCOL)?.1.value.as_ref()?.first().copied()
+    }
+
+    /// Whether the other map has this one's very table, as it does after most changes. It takes no time.
+    pub fn shares_settings_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.policy.settings, &other.policy.settings)
     }
 
     /// Makes it the first map of a new cluster, which has no upgrade to finish.

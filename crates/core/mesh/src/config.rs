@@ -38,6 +38,8 @@ pub struct Config {
     pub push_gap_per_cell: Duration,
     /// The most that `push_gap_per_cell` adds up to.
     pub push_gap_max: Duration,
+    /// The longest that a field cell waits to hear what only other field cells hold, while that keeps changing.
+    pub idle_push_gap_max: Duration,
     /// How long a proposal is tried.
     pub proposal_timeout: Duration,
     /// How long one cell has to answer a proposal, a request for its map or a dial, before the next is tried.
@@ -58,6 +60,8 @@ pub struct Config {
     pub lost_after: Duration,
     /// The balancer leaves a slot that an operator moved alone for one to two times this long.
     pub rest_after_move: Duration,
+    /// How long a border between ranges stays once it has no purpose.
+    pub join_delay: Duration,
     /// The balancer's thresholds.
     pub balance: BalanceConfig,
     /// Those of collection.
@@ -80,6 +84,7 @@ impl Default for Config {
             review_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),
             push_gap_max: Duration::from_secs(2),
+            idle_push_gap_max: Duration::from_secs(8),
             proposal_timeout: Duration::from_secs(15),
             attempt_timeout: Duration::from_secs(4),
             retry_pause: Duration::from_millis(100),
@@ -90,6 +95,7 @@ impl Default for Config {
             hot_looks_min: 3,
             lost_after: Duration::from_secs(600),
             rest_after_move: Duration::from_secs(600),
+            join_delay: Duration::from_secs(3),
             balance: BalanceConfig::default(),
             rounds: RoundsConfig::default(),
         }

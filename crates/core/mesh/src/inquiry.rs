@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Tier};
+use cellmesh_crdt::{Border, CellId, Knowledge, Span, Tier};
 use cellmesh_map::{Cell, Map, Member, Range, Status};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,14 @@ pub(crate) struct Findings {
 }
 
 impl Findings {
+    /// The gravest of those in a range, which may have been joined from several.
+    pub fn over(all: &RangeMap<Border, Self>, span: &Span) -> Option<Self> {
+        all.overlapping(span).map(|(_, findings)| findings.clone()).reduce(|one, other| Self {
+            doubt: one.doubt.max(other.doubt),
+            unheard: one.unheard.zip(other.unheard).map(|(one, other)| &one | &other),
+        })
+    }
+
     pub fn awaits(&self, cell: &CellId) -> bool {
         self.unheard.as_ref().is_none_or(|unheard| unheard.contains(cell))
     }

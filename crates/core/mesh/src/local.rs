@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
-use cellmesh_crdt::{Actor, CellId, Now, Span, Spans, Tier};
+use cellmesh_crdt::{Actor, CellId, Now, Span, Spans, Tier, overlap};
 use cellmesh_map::{Cell, Limits, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::{Replica, Signature};
 use itertools::Itertools;
@@ -185,7 +185,7 @@ impl Local {
             // Rounds have gone on without a cell that the map has removed, also if it is listed again.
             let has_left = |range: &&Range| range.member(&name).is_none_or(|member| member.since > *version);
             for range in map.ranges_over(&Spans::from_iter([span.clone()])).filter(has_left) {
-                state.whole.remove(range.span());
+                overlap(span, &range.span()).into_iter().for_each(|left| state.whole.remove(left));
             }
         }
         let filled = std::mem::take(&mut state.filled);

@@ -6,9 +6,11 @@
 mod seconds;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier, probe};
-use cellmesh_map::{Change, Map, Revision, Settings, Version};
+use cellmesh_map::{Cell, Change, Map, Revision, Settings, Version};
 use cellmesh_replica::{Keys, Lsn, Note, Replica};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,6 +60,9 @@ struct Exchange {
     told: Summary,
     /// What each end had when the peer was last shown the table.
     shown_at: Option<(Summary, Summary)>,
+    /// Whether the peer has asked for the whole table, and whether this cell is to ask it.
+    needs_whole: bool,
+    must_ask: bool,
     /// What it has shown to a core cell with no map, which could not tell whether the signer is retired.
     unjudged: Option<Signed>,
     /// Whose signatures the peer has or was sent, and whose this cell has said that it has.
@@ -110,6 +115,8 @@ pub(crate) struct KnownSettings {
     is_beyond_map: bool,
     /// The version of the map at the last look, unless there is news since.
     reviewed: Option<Version>,
+    reviewed_map: Option<Arc<Map>>,
+    reviewed_force: Settings,
     exchanges: BTreeMap<CellId, Exchange>,
     met: BTreeMap<CellId, Met>,
 }
@@ -176,6 +183,14 @@ impl KnownSettings {
             Message::Have(summary) => exchange.heard = summary,
             Message::Show(signed) if local.is_core() && local.map().is_none() => exchange.unjudged = Some(signed),
             Message::Show(signed) => drop(self.take(signed, local)),
+            Message::News(digest, Signed { settings: news, signature }) => {
+                let mut tables = self.signed.iter().map(|(_, kept)| kept.settings.joined(&news));
+                match tables.find(|table| Summary::of(table).digest == digest) {
+                    Some(settings) => drop(self.take(Signed { settings, signature }, local)),
+                    None => exchange.must_ask = true,
+                }
+            }
+            Message::Resend => (exchange.needs_whole, exchange.shown_at) = (true, None),
             Message::Signers(digest, mut signers) => {
                 // What is on its way must not be sent again.
                 let (earlier, sent) = std::mem::take(&mut exchange.signers_had);
@@ -232,9 +247,26 @@ impl KnownSettings {
 
     fn review(&mut self, local: &Local) {
         let version = local.notebook.version();
-        if self.reviewed.replace(version) == Some(version) {
+        let earlier_version = self.reviewed.replace(version);
+        if earlier_version == Some(version) {
             return;
         }
+        // Of a map, only the table and the cells' standing matter here.
+        let earlier = std::mem::replace(&mut self.reviewed_map, local.map().cloned());
+        let is_alike = |(earlier, map): (Arc<Map>, &Arc<Map>)| {
+            let standing = |cell: &Cell| (cell.name().clone(), cell.standing);
+            map.shares_settings_with(&earlier)
+                && map.voters() == earlier.voters()
+                && map.cells().map(standing).eq(earlier.cells().map(standing))
+        };
+        if earlier_version.is_some()
+            && self.saving == Saving::Done
+            && earlier.zip(local.map()).is_some_and(is_alike)
+            && self.reviewed_force == local.view.settings
+        {
+            return;
+        }
+        self.reviewed_force = local.view.settings.clone();
         let shown = if local.is_core() {
             let of_map = local.map().map(|map| map.settings()).unwrap_or_default();
             if !self.joined.covers(&of_map) {
@@ -276,6 +308,10 @@ impl KnownSettings {
             if std::mem::replace(&mut exchange.told, own) != own {
                 local.send(cell, &message::Message::Settings(Message::Have(own)));
             }
+            if std::mem::take(&mut exchange.must_ask) {
+                probe!("mesh: news of the settings led to another table");
+                local.send(cell, &message::Message::Settings(Message::Resend));
+            }
             let is_core = local.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core && peer.disk.is_some());
             if is_core
                 && !local.is_core()
@@ -297,8 +333,20 @@ impl KnownSettings {
             }
         }
         for cell in to_show {
-            for signed in self.signed_tables(local) {
-                local.send(&cell, &message::Message::Settings(Message::Show(signed)));
+            let (tables, exchange) = (self.signed_tables(local), self.exchanges.get_mut(&cell).expect("it is linked"));
+            let takes_news = !std::mem::take(&mut exchange.needs_whole)
+                && (local.peers[&cell].tier, tables.len()) == (Tier::Field, 1)
+                && (Settings::FIRST_REVISION..own.revision).contains(&exchange.heard.revision)
+                && local.replica.allows(V8);
+            for signed in tables {
+                let message = match takes_news {
+                    true => Message::News(
+                        own.digest,
+                        Signed { settings: signed.settings.since(exchange.heard.revision), ..signed },
+                    ),
+                    false => Message::Show(signed),
+                };
+                local.send(&cell, &message::Message::Settings(message));
             }
         }
         self.exchange_seconds(local);

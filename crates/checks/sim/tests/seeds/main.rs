@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_sim::{
     Action, FIRST_CARBON_SEED, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS, QUEUE_SEEDS,
-    Script, Step, run,
+    Script, Step, run, run_both,
 };
 use rayon::prelude::*;
 
@@ -15,6 +15,7 @@ const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
 const STARVED_SEEDS: u64 = 100;
 const CARBON_SEEDS: u64 = 100;
+const JOINED_SEEDS: u64 = 20;
 const STORY_SEEDS: u64 = 200;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
 const TIMINGS: u64 = 16;
@@ -77,6 +78,23 @@ fn the_first_seeds_pass_while_their_cells_are_short_of_processor_time() {
         report.probes.contains_key("sim: a task waits for its processor")
     };
     assert!((0..STARVED_SEEDS).into_par_iter().filter(|seed| has_waited(*seed)).count() > 0);
+}
+
+#[test]
+fn seeds_pass_while_holds_come_and_go_and_their_ranges_are_joined() {
+    let has_joined = |seed: u64| {
+        let (mut script, step) = (Script::from_seed(seed), |action, arguments| Step { action, arguments });
+        for at in (0..script.steps.len()).step_by(10).rev() {
+            let (job, is_hold) = ([at / 20, at / 20 + seed as usize, 0], at % 20 == 0);
+            let steps =
+                [step(if is_hold { Action::Hold } else { Action::Release }, job), step(Action::Wait, [2000, 0, 0])];
+            script.steps.splice(at..at, steps);
+        }
+        script.steps.splice(..0, [step(Action::Finish, [0; 3]), step(Action::Wait, [1000, 0, 0])]);
+        let report = run_both(&script, false).unwrap_or_else(|failure| panic!("{failure}\n{script}"));
+        report.probes.contains_key("mesh: asked to join ranges")
+    };
+    assert!((0..JOINED_SEEDS).into_par_iter().filter(|seed| has_joined(*seed)).count() > 0);
 }
 
 #[test]

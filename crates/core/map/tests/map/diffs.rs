@@ -1,7 +1,8 @@
 //! A diff from any version gives exactly the latest map, whatever happened between.
 
 use cellmesh_crdt::Position;
-use cellmesh_map::{Change, Diff, DiskId, Map, Stretch};
+use cellmesh_map::{Change, Claim, Diff, DiskId, Map, Stretch};
+use itertools::Itertools;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -33,6 +34,12 @@ fn change(map: &Map, (kind, first, second): (u8, u64, u64)) -> Change {
         }
         12 | 13 => Change::Split { slot: map.slot_at(in_tag).id, at: in_tag },
         14 => Change::Join(in_tag),
+        15 | 16 => {
+            let alike = map.ranges().tuple_windows().filter(|(lower, upper)| map.is_needless_border(lower, upper));
+            let both = alike.map(|(lower, upper)| Stretch { start: lower.stretch.start, end: upper.stretch.end });
+            Change::JoinRanges(both.map(|stretch| Claim { stretch, version: map.version() }).collect())
+        }
+        17 => Change::Unite(slot.id),
         _ => endings(map, &cell)[first as usize % 2].clone(),
     }
 }
@@ -41,8 +48,8 @@ proptest! {
     #![proptest_config(config(200))]
 
     #[test]
-    fn diffs_lead_to_the_latest_map(steps in prop::collection::vec((0u8..21, any::<u64>(), any::<u64>()), 1..40)) {
-        let mut maps = vec![formed(2, (0..4).map(core).chain([ship()]))];
+    fn diffs_lead_to_the_latest_map(steps in prop::collection::vec((0u8..24, any::<u64>(), any::<u64>()), 1..40)) {
+        let mut maps = vec![formed(2, (0..4).map(core).chain([ship()])).finished()];
         for step in steps {
             let mut map = maps[maps.len() - 1].clone();
             map.apply(&change(&map, step)).ok();

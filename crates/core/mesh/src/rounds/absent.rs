@@ -93,11 +93,27 @@ impl Losses {
                 }
                 Some((loss, _)) if loss.stretch != stretch => changed.push(Loss { stretch, ..loss.clone() }),
                 Some(_) => {}
+                None if let Some(waited) = self.waited_in_parts(stretch, wiped).filter(|_| !is_newly_restored) => {
+                    changed.push(Loss { stretch, wiped, waited, known: None, unheard: Vec::new() })
+                }
                 None if wiped == 0 && !is_newly_restored => {}
                 None => changed.push(Loss { stretch, wiped, waited: Duration::ZERO, known: None, unheard: Vec::new() }),
             }
         }
         self.has_noted_restore |= self.save(changed, local) && is_restored;
+    }
+
+    /// Whether the range keeps expired keys for a lost replica.
+    pub fn is_waiting(&self, map: &Map, range: &Range, local: &Local) -> bool {
+        let found = self.of(map, range);
+        found.map_or_else(|| self.last_loss(map, range) > 0, |(loss, _)| loss.waited < local.config.rounds.horizon)
+    }
+
+    /// The least wait among the ranges that were joined to this one, unless it has had a later loss.
+    fn waited_in_parts(&self, stretch: Stretch, wiped: Version) -> Option<Duration> {
+        let parts = self.by_start.range(stretch.positions()).map(|(_, (loss, _))| loss);
+        let has_no_later = parts.clone().map(|loss| loss.wiped).max() == Some(wiped);
+        parts.map(|loss| loss.waited).min().filter(|_| has_no_later)
     }
 
     /// The absent replicas of a range whose roll call has just been settled.
@@ -107,7 +123,7 @@ impl Losses {
         let dark = range.members().iter().map(|member| &member.cell).filter(|cell| !has_answered(cell));
         let mut absent = Absent { cells: dark.cloned().collect(), ..Absent::default() };
         let loss = self.of(map, range).map(|(loss, _)| loss.clone());
-        if loss.as_ref().map_or(self.last_loss(map, range) > 0, |loss| loss.waited < local.config.rounds.horizon) {
+        if self.is_waiting(map, range, local) {
             absent.time_left = local.config.rounds.horizon - loss.as_ref().map_or(Duration::ZERO, |loss| loss.waited);
             let known = local.replica.latest(&range.span()).0.most(&range.span());
             let (lost, unheard) = match &loss {

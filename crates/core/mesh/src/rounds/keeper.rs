@@ -73,6 +73,11 @@ impl Keeper {
         matches!(&self.step, Step::Calling(call) if call.has_all_reports || call.is_covering_linked)
     }
 
+    /// Whether it does no more than survey.
+    pub fn is_at_rest(&self) -> bool {
+        matches!(self.step, Step::Resting) && self.status().is_none()
+    }
+
     pub fn status(&self) -> Option<RoundStatus> {
         let round = self.progress.as_ref().map(|progress| progress.round);
         let (step, waiting_for) = match &self.step {

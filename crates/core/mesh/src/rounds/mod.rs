@@ -23,6 +23,7 @@
 mod absent;
 mod calendar;
 mod exposure;
+mod joins;
 mod keeper;
 mod pass;
 mod progress;
@@ -33,12 +34,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
-use cellmesh_map::{Change, Stretch};
+use cellmesh_map::{Change, Range, Stretch};
 
 use self::absent::Losses;
 use self::calendar::Calendar;
 use self::exposure::Exposure;
 pub use self::exposure::note_courier_file;
+use self::joins::Joins;
 use self::keeper::{Keeper, begin_keeping};
 use self::pass::Pace;
 use self::progress::SavedRounds;
@@ -48,7 +50,7 @@ use crate::NotebookError;
 use crate::catch_up::CatchUp;
 use crate::fleet::Roster;
 use crate::local::Local;
-use crate::message::Bundle;
+use crate::message::{Bundle, Footing};
 use crate::proposals::{Origin, Proposals};
 use crate::stock::Stock;
 
@@ -122,6 +124,7 @@ pub(crate) struct Collection {
     saved: SavedRounds,
     exposure: Exposure,
     losses: Losses,
+    joins: Joins,
     pace: Pace,
     calendar: Calendar,
     calendar_reviewed_at: Duration,
@@ -137,6 +140,7 @@ impl Collection {
             saved: SavedRounds::read(replica)?,
             exposure: Exposure::at_start(replica),
             losses: Losses::read(replica)?,
+            joins: Joins::default(),
             pace: Pace::default(),
             calendar: Calendar::default(),
             calendar_reviewed_at: Duration::ZERO,
@@ -219,5 +223,15 @@ impl Collection {
             self.next_proposal_at = local.now.uptime + local.config.retry_pause;
             proposals.open(Change::Collect(local.name().clone(), steps), Origin::Rounds, local);
         }
+
+        // What a dark replica writes would not raise its knowledge of the whole range, which tells of its unsent writes.
+        let is_calm = |range: &Range, local: &Local| {
+            self.keepers.get(&range.stretch.start).is_none_or(Keeper::is_at_rest)
+                && catch_up.depth(range) == Footing::SOUND
+                && range.members().iter().all(|it| it.cell == *local.name() || roster.fleet.is_linked(&it.cell))
+                && !self.losses.is_waiting(&map, range, local)
+        };
+        let is_kept = |range: &Range| self.keepers.contains_key(&range.stretch.start);
+        self.joins.poll(&map, (is_kept, is_calm), proposals, local);
     }
 }

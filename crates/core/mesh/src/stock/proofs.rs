@@ -282,7 +282,7 @@ fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterat
 pub(super) fn tell_known(map: &Map, from: &CellId, claims: Vec<Claim>, local: &mut Local) {
     let mut answer = Bundle::default();
     for claim in claims {
-        let is_granted = map.cell(from).is_some_and(|it| it.is_core() || it.granted.overlaps(&claim.stretch.span()));
+        let is_granted = map.cell(from).is_some_and(|it| it.was_granted(&claim.stretch.span()));
         if is_granted {
             answer.add(claim, &local.replica.latest(&claim.stretch.span()).0);
         }

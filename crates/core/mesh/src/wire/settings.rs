@@ -30,4 +30,8 @@ pub(crate) enum Message {
     Signers(u64, BTreeSet<CellId>),
     /// One more core cell's signature on the table with this digest.
     Second(u64, Signature),
+    /// The signature on the table with this digest, which is the receiver's own with these entries joined in.
+    News(u64, Signed),
+    /// That has led to another table, so the sender needs it whole.
+    Resend,
 }

@@ -7,6 +7,7 @@ mod comebacks;
 mod disks;
 mod expiry;
 mod gossip;
+mod joins;
 mod leavers;
 mod lost_values;
 mod made_apart;
