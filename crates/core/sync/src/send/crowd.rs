@@ -84,6 +84,12 @@ impl Crowds {
         Some(crowd.windows.iter().map(|(window, _)| window.clone()).collect())
     }
 
+    /// Whether links share windows over just this span, at any pace.
+    pub(super) fn has(&self, span: &Span) -> bool {
+        let at = |gap| (span.start.clone(), span.end.clone(), gap);
+        self.crowds.range(at(Duration::ZERO)..=at(Duration::MAX)).any(|(_, crowd)| !crowd.windows.is_empty())
+    }
+
     /// Frees what no link has come for. Each link is polled again some seconds after its last window.
     pub(super) fn tidy(&mut self, now: Duration, config: &Config) {
         if now >= self.tidy_at {

@@ -19,6 +19,7 @@ use super::queue::{Cutting, Queue};
 use super::swept::{Bulk, Forgotten};
 use super::traffic::Taken;
 use super::window::Window;
+use crate::budget::Share;
 use crate::far_end::FarEnd;
 use crate::spans::{Priorities, entries_within, is_inside_key};
 use crate::{Config, weight};
@@ -172,10 +173,11 @@ impl Tail {
     }
 
     /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
-    pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize) -> Vec<Span> {
+    pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize, share: &Share) -> Vec<Span> {
         self.feed.arm();
         (self.has_stopped_short, self.run_weight_max) = (false, weight_max / 4);
-        let may_defer = config.is_to_holder && !config.keeps_transactions_whole && replica.allows(V8);
+        let may_share = config.is_to_holder && !config.keeps_transactions_whole && replica.allows(V8);
+        let share = may_share.then_some(share);
         let (mut lost, head) = (Vec::new(), replica.published().history.end);
         while let Some(from) = self.cursor().filter(|from| *from < head) {
             let Some((records, mut reached)) = replica.read_feed(&self.feed, from, config.records_per_read) else {
@@ -201,7 +203,7 @@ impl Tail {
                     }
                     let weight_before = self.weight();
                     let is_followed =
-                        cursor > position || self.take((position, weighed), &span, is_bulk, may_defer, weight_max);
+                        cursor > position || self.take((position, weighed), &span, is_bulk, share, weight_max);
                     self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
                     if !is_followed {
                         self.abandon(&span);
@@ -225,12 +227,14 @@ impl Tail {
     }
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
+    ///
+    /// It comes with the link's share of the budget if the link may share windows.
     fn take(
         &mut self,
         (position, weighed @ Weighed { record, .. }): (u64, &Weighed),
         span: &Span,
         is_bulk: bool,
-        may_defer: bool,
+        share: Option<&Share>,
         weight_max: usize,
     ) -> bool {
         let their_upto = self.their_upto(record);
@@ -256,7 +260,7 @@ impl Tail {
             _ if echo.is_some() => Kind::Echo,
             _ => Kind::News,
         };
-        if !may_defer || !self.defer((position, weighed), span, kind) {
+        if !share.is_some_and(|share| self.defer((position, weighed), span, kind, share)) {
             self.stop_deferring(span);
             self.add(record, span, kind);
         }
@@ -299,13 +303,15 @@ impl Tail {
         (position, Weighed { record, item_bytes, .. }): (u64, &Weighed),
         piece: &Span,
         kind: Kind,
+        share: &Share,
     ) -> bool {
         let span = self.cursors.get_key_value(&piece.start).expect("the piece is followed").0.clone();
         let is_in_crowd = self.deferred.of(&span).map(|deferred| deferred.is_in_crowd);
         let has_room = self.deferred.weight() <= self.run_weight_max;
         let is_deferred = match (kind, is_in_crowd) {
-            (Kind::Bulk, Some(true)) => !is_inside_key(&record.span.start) && !is_inside_key(&record.span.end),
+            (Kind::Bulk, _) if is_inside_key(&record.span.start) || is_inside_key(&record.span.end) => false,
             (_, Some(true)) => true,
+            (Kind::Bulk, _) => has_room && share.crowds().has(&span),
             (Kind::News, _) | (Kind::Echo, Some(false)) => has_room,
             _ => false,
         };

@@ -172,9 +172,27 @@ fn a_returning_ships_backlog_reaches_the_others_in_shared_windows_and_it_then_jo
 }
 
 #[test]
+fn a_link_joins_the_crowd_while_another_ships_backlog_keeps_coming() {
+    let (mut net, returning, joining) = (busy_fleet(), SHIPS.start, SHIPS.start + 1);
+    [returning, joining].into_iter().for_each(|ship| net.cut(HOME, ship));
+    net.limits.replica.history_bytes = 1;
+    let disk = net.cells[returning].disk.clone();
+    net.restart(returning, disk);
+    (0..6000_u64).for_each(|key| net.set(returning, &format!("{{stock}}:dark:{key}"), &noise(key, 100)));
+    connect(&mut net, returning);
+    net.link(returning, HOME).set_rate_limit(Some(40_000));
+    connect(&mut net, joining);
+    work(&mut net, 50, |_, _| ());
+    let sent = count(&mut net, 40, |_, _| ())[1];
+    assert!(net.cells[HOME].ends[&returning].link.backlog_time() > Duration::ZERO, "the backlog lasts");
+    assert_eq!(sent.tail_frames_sent - sent.shared_frames_sent, 4, "only its own tag's: {sent:?}");
+    finish(net);
+}
+
+#[test]
 fn a_link_too_slow_for_shared_windows_makes_its_own_and_holds_up_no_other() {
     let mut net = busy_fleet();
-    net.link(HOME, SHIPS.start).set_rate_limit(Some(200));
+    net.link(HOME, SHIPS.start).set_rate_limit(Some(70));
     let sent = count(&mut net, 100, |_, _| ());
     assert_eq!(sent[0].shared_frames_sent, 0);
     assert!(sent[1..].iter().all(|sent| sent.shared_frames_sent == 10), "{sent:?}");
