@@ -90,6 +90,13 @@ impl Unit {
         self.parts.binary_search_by(|candidate| compare_names(&candidate.name, part))
     }
 
+    /// Those of its parts that have the names of these, which come in order of name.
+    #[inline]
+    pub fn parts_like<'a>(&'a self, listed: &'a [Part]) -> impl Iterator<Item = &'a Part> {
+        let mut at = 0;
+        listed.iter().filter_map(move |part| seek(&self.parts, &mut at, &part.name))
+    }
+
     /// Its [counts](COUNTS).
     #[inline]
     pub fn counts(&self) -> &[Part] {

@@ -34,25 +34,18 @@ pub(crate) enum Changing<'a> {
     Listed(&'a [Part]),
 }
 
-impl Changing<'_> {
-    /// With more parts than this, it may be quicker to weigh the whole unit than to find each.
-    const LISTED_MAX: usize = 1024;
-}
-
 /// The same, but without the names and payloads of the parts that stay. A document may have thousands, and they cancel
 /// out of a difference.
 fn weight_of_change(unit: &Unit, changing: Changing) -> usize {
-    let of_part = |part: &[u8]| {
-        let payloads = unit.versions(part).iter().map(|version| version.payload.len());
-        payloads.reduce(|sum, bytes| sum + bytes).map_or(0, |sum| sum + part.len())
+    let of_part = |part: &Part| {
+        let payloads = part.versions.iter().map(|version| version.payload.len());
+        payloads.reduce(|sum, bytes| sum + bytes).map_or(0, |sum| sum + part.name.len())
     };
     let content_bytes = match changing {
         _ if unit.parts.is_empty() => return 0,
-        Changing::One(part) => of_part(part),
-        Changing::Listed(parts) if parts.len() <= Changing::LISTED_MAX => {
-            parts.iter().map(|it| of_part(&it.name)).sum()
-        }
-        Changing::Listed(_) | Changing::Any => return weight(unit),
+        Changing::One(name) => unit.find(name).map_or(0, |index| of_part(&unit.parts[index])),
+        Changing::Listed(parts) => unit.parts_like(parts).map(of_part).sum(),
+        Changing::Any => return weight(unit),
     };
     frame_weight(unit) + unit.name.len() + content_bytes
 }
