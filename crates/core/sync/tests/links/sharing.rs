@@ -178,11 +178,14 @@ fn a_link_joins_the_crowd_while_another_ships_backlog_keeps_coming() {
     net.limits.replica.history_bytes = 1;
     let disk = net.cells[returning].disk.clone();
     net.restart(returning, disk);
-    (0..6000_u64).for_each(|key| net.set(returning, &format!("{{stock}}:dark:{key}"), &noise(key, 100)));
+    (0..5000_u64).for_each(|key| net.set(returning, &format!("{{stock}}:dark:{key}"), &noise(key, 450)));
     connect(&mut net, returning);
-    net.link(returning, HOME).set_rate_limit(Some(40_000));
+    net.link(returning, HOME).set_rate_limit(Some(200_000));
+    work(&mut net, 10, |_, _| ());
+    // What is written between two chunks is too light by itself.
+    net.config.sharing.window_bytes_min = 16 << 10;
     connect(&mut net, joining);
-    work(&mut net, 50, |_, _| ());
+    work(&mut net, 40, |_, _| ());
     let sent = count(&mut net, 40, |_, _| ())[1];
     assert!(net.cells[HOME].ends[&returning].link.backlog_time() > Duration::ZERO, "the backlog lasts");
     assert_eq!(sent.tail_frames_sent - sent.shared_frames_sent, 4, "only its own tag's: {sent:?}");
