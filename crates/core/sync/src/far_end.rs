@@ -38,6 +38,8 @@ pub(crate) struct Rejection {
     pub upto: Vector,
     pub batch: u64,
     pub was_compared: bool,
+    /// What the peer had confirmed of the span until then.
+    pub confirmed: Knowledge,
 }
 
 /// A batch that was sent and is not yet confirmed.
@@ -198,9 +200,10 @@ impl FarEnd {
         let frame = self.sent_frame(id).ok_or(Malformed("a frame was rejected but never sent"))?;
         let (span, upto, was_compared) =
             (frame.span.clone(), std::mem::take(&mut frame.upto), frame.compared.is_some());
+        let confirmed = self.confirmed.within(&span);
         self.confirmed.set(span.clone(), Vector::default());
         self.counters.frames_rejected += 1;
-        Ok(Rejection { span, upto, batch: id.batch, was_compared })
+        Ok(Rejection { span, upto, batch: id.batch, was_compared, confirmed })
     }
 
     pub fn handle_stop(&mut self, span: &Span, batches_sent: u64) {

@@ -51,7 +51,9 @@ impl Setbacks {
 impl Sender {
     pub(super) fn handle_rejection(&mut self, rejection: Rejection, replica: &Replica, now: Duration, step: &mut Step) {
         probe!("sync: a frame was rejected");
-        let Rejection { span, upto, batch, was_compared } = rejection;
+        let Rejection { span, upto, batch, was_compared, confirmed } = rejection;
+        // An earlier retry may have been confirmed since the last poll.
+        self.setbacks.forget_confirmed(&confirmed);
         // No other way would find a voucher.
         let failed = if self.vouching.has_fallen_short() { Vec::new() } else { within(&self.running, &span) };
         // A peer that has let a part of the span go rejects the rest with it. The frames that built on that still fail too.

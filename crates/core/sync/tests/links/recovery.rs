@@ -134,6 +134,38 @@ fn a_rejected_frame_is_made_good() {
     assert!(net.counters(0, 1).frames_rejected > 0);
 }
 
+fn run_until(net: &mut Net, what: &str, is_done: impl Fn(&Net) -> bool) {
+    let end = net.now + Duration::from_secs(10);
+    while !is_done(net) {
+        assert!(net.now < end, "waited in vain until {what}");
+        net.tick();
+    }
+}
+
+#[test]
+fn a_rejection_that_comes_with_the_confirmation_of_the_last_retry_is_no_second_failure() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.delay = Duration::from_millis(500);
+    net.set(0, "{east}:first", b"value");
+    net.connect(0, 1);
+    net.catch_up();
+    drop_all(&net, 1);
+    net.set(0, "{east}:rejected", b"value");
+    let chunks_before = net.counters(0, 1).chunks_sent;
+    run_until(&mut net, "the retry leaves", |net| net.counters(0, 1).chunks_sent > chunks_before);
+    net.run(Duration::from_millis(100));
+    net.set(0, "{east}:rejected later", b"value");
+    net.run(Duration::from_millis(100));
+    // A home does not poll a ship's link for a mere confirmation.
+    net.hold(0, TaskKind::Send, true);
+    run_until(&mut net, "it is merged", |net| !net.cells[1].replica.published().knowledge.is_empty());
+    drop_all(&net, 1);
+    net.run(Duration::from_secs(1));
+    net.hold(0, TaskKind::Send, false);
+    net.catch_up();
+    assert_eq!((net.counters(0, 1).frames_rejected, net.cells[0].budget.repair_count()), (2, 0));
+}
+
 #[test]
 fn nothing_is_confirmed_while_the_disk_is_full() {
     let mut net = Net::new(2, LONG_HISTORY);
