@@ -48,7 +48,8 @@ def wait_until(what: str, is_done: Callable[[], object]) -> None:
 class LocalCluster:
     """Use it in a `with` block. `field` gives each field cell's name and what it holds.
 
-    Every cell starts through `launcher`, and through its entry in `own_launchers`. `options` go to `cellmesh serve`.
+    Every cell starts through `launcher`, and through its entry in `own_launchers`. `options` go to `cellmesh serve`,
+    and so do the cell's `own_options`. The settings are lines for the cluster file.
     """
 
     def __init__(
@@ -62,22 +63,30 @@ class LocalCluster:
         users: str = "",
         own_launchers: Mapping[str, Sequence[str]] | None = None,
         options: Sequence[str] = (),
+        own_options: Mapping[str, Sequence[str]] | None = None,
+        cluster_settings: str = "",
+        own_settings: Mapping[str, str] | None = None,
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
         self.peer_ports = {cell: next(ports) for cell in core}
-        self._password, self._options = password, ["--memory", memory, *options]
+        self._password = password
+        self._options = {
+            cell: ["--memory", memory, *options, *(own_options or {}).get(cell, ())] for cell in self.ports
+        }
         self._launchers = {cell: [*launcher, *(own_launchers or {}).get(cell, ())] for cell in self.ports}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._scratch = tempfile.TemporaryDirectory()
         self._folder = Path(self._scratch.name)
         self._settings = f'password = "{password}"\n' if password else ""
+        self._settings += f"{cluster_settings}\n"
         for cell, port in self.ports.items():
             self._settings += f'[[cell]]\nname = "{cell}"\nclient = "127.0.0.1:{port}"\n'
             if cell in field:
                 self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n{field_settings}\n'
             else:
                 self._settings += f'tier = "core"\npeer = "127.0.0.1:{self.peer_ports[cell]}"\n'
+            self._settings += f"{(own_settings or {}).get(cell, '')}\n"
         self._settings += users
 
     def __enter__(self) -> Self:
@@ -108,7 +117,7 @@ class LocalCluster:
         """Returns the id of the process."""
         # The cell ends when its input closes, so it cannot outlive this program.
         serve = [PROGRAM, "serve", "--dir", str(self.folder(cell)), "--log", "error", "--stop-with-stdin"]
-        command = [*self._launchers[cell], *launcher, *serve, *self._options, *options]
+        command = [*self._launchers[cell], *launcher, *serve, *self._options[cell], *options]
         self._processes[cell] = subprocess.Popen(command, stdin=subprocess.PIPE)
         return self.process_id(cell)
 

@@ -21,13 +21,17 @@ FACTOR_MAX = 10
 
 
 class Line:
-    """The ship's way to each depot."""
+    """A way to each depot, which counts its bytes and can be cut."""
 
-    def __init__(self) -> None:
-        self.ports = dict(zip(DEPOTS, free_ports(len(DEPOTS)), strict=True))
+    def __init__(self, depots: list[str]) -> None:
+        self.ports = dict(zip(depots, free_ports(len(depots)), strict=True))
         self.carried: Counter[str] = Counter()
         self.is_up = True
         self._ends: list[socket.socket] = []
+
+    def setting(self) -> str:
+        """What has a ship dial this way."""
+        return "via = { " + ", ".join(f'{depot} = "127.0.0.1:{port}"' for depot, port in self.ports.items()) + " }"
 
     def open(self, cluster: LocalCluster) -> None:
         for depot, port in self.ports.items():
@@ -69,9 +73,8 @@ def write_all(cluster: LocalCluster, cell: str, tags: list[str]) -> None:
 
 
 def measure(tag_count: int, restarts: int, rest_seconds: float) -> int:
-    line, tags = Line(), [f"{{route-{number}}}" for number in range(tag_count)]
-    via = ", ".join(f'{depot} = "127.0.0.1:{port}"' for depot, port in line.ports.items())
-    cluster = LocalCluster(DEPOTS, {SHIP: tags}, field_settings=f"via = {{ {via} }}")
+    line, tags = Line(DEPOTS), [f"{{route-{number}}}" for number in range(tag_count)]
+    cluster = LocalCluster(DEPOTS, {SHIP: tags}, field_settings=line.setting())
     line.open(cluster)
     with cluster:
         cluster.connect(DEPOTS[0]).execute_command("MESH", "BALANCE", "OFF")
