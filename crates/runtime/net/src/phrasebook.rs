@@ -45,7 +45,7 @@ impl Phrasebook {
         (steps.len() >= TAGS_MIN).then(|| Self::read(&bytes).expect("it was just written"))
     }
 
-    /// The dictionary has the tags in both forms that messages give them: as spans, and as the stretches of some knowledge.
+    /// The dictionary has the tags in each form that messages give them: as positions, as spans, and as stretches of knowledge.
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, NetError> {
         const MALFORMED: NetError = NetError::Protocol("a malformed phrasebook");
         let steps: Vec<u64> = postcard::from_bytes(bytes).or(Err(MALFORMED))?;
@@ -56,8 +56,9 @@ impl Phrasebook {
         let vector = Vector::from_iter([Dot { actor: Actor(1), sequence: 1 }]);
         let mut knowledge = Knowledge::default();
         spans.iter().for_each(|span| knowledge.set(span.clone(), vector.clone()));
-        let dictionary =
-            postcard::to_extend(&(spans, Packed::of(&knowledge).1), Vec::new()).expect("they always encode");
+        let positions = spans.iter().filter_map(|span| span.start.position().map(Position::tag_range));
+        let forms = (Vec::from_iter(positions), &spans, Packed::of(&knowledge).1);
+        let dictionary = postcard::to_extend(&forms, Vec::new()).expect("they always encode");
         Ok(Self { steps: bytes.into(), dictionary })
     }
 
