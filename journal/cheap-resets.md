@@ -60,7 +60,7 @@ Two homes and 48 ships that write as much as 240, in a `quick` build, on a machi
 | a window lists a record's parts without copying them first | 992 | 60 | 6 |
 
 Short lists were not timed apart from trims. They matter after restarts: with nine of each ship, that counter's metadata was 225 kB before, and is 10 to 12.
-Listing each record once for each link is still the largest cost.
+Listing each record once for each link was then the largest cost: see [shared windows](shared-windows.md).
 
 **That the collapse has ended is not shown.** The runs with nine restarts and a return had a load of 60 to 200, so every cell starved. A home took 2,560 ms a second before, and 1,040 and 1,510 after. Reads got `BEHIND` in all three:
 28,797 before, and 53,522 and 85,460 after. In that last run the replicas did not agree within the 40 s allowed, and in the other they took 22 s. One more run of the new code was stopped after five minutes.

@@ -1,13 +1,13 @@
 # One window for all of a range's ships
 
 **Problem.** With [cheap resets](cheap-resets.md), a home of the tag that 240 ships write still took 760 ms a second, where its merges, disk and reads need about 100.
-Each of its 24 links listed, encoded and packed the same 7,000 changed runs. Above a total weight, windows were made twice as long, which halved little and doubled the lag.
+Each of its 24 links listed, encoded and packed the same 7,000 changed runs. Above a total weight, windows were made twice as long, which spared no listing and doubled the lag.
 
 ## The design
 
 | way | why not |
 | --- | --- |
-| Share only the listing, and let each link encode and pack | It needs no new form and keeps each link's stream. But encoding and packing are a third of a window's cost, and would still grow with the ships. |
+| Share only the listing, and let each link encode and pack | It needs no new form and keeps each link's stream. But encoding and packing are about a third of a window's cost, and would still grow with the ships. |
 | A tail of the cell's own, to which links subscribe (the trial patch) | Each link needs states for joining and leaving, and one that leaves must find its place in history again. The patch served only links with one span. Not built. |
 | One stream for the whole crowd, begun anew when a link joins | It would save the bytes that a block loses by standing alone. But every link that misses a window would restart it for all. Not built. |
 | **Links keep their records unread, and the first to close in a tick says where the window ends** | Chosen. The shared state is a cache. Whatever a link cannot take from it, it lists from the same records as before. |
@@ -73,7 +73,7 @@ A `Want` of 53 kB now takes 90 B. The return took 77 and 99 kB if the tags had r
 The higher figures include a change of homes. What is left is 4.7 kB a link for the tags, 2 kB a link for their names, and words that date subsets of them.
 
 **Restarts still cost.** A return sends a whole vector in each `Want` and in the inventory for each linked depot, at about 13 B for each actor that there has ever been.
-Leaving out an entry is unsafe only in the sense of cost: the peer would send all that actor's writes again. So the ends must find their difference, by the sketch that comparisons use, at one more round trip before the first frame. That is not built.
+An entry cannot be left out, or the peer would send all that actor's writes again. So the ends must find their difference, by the sketch that comparisons use, at one more round trip before the first frame. That is not built.
 
 ## Frames that were rejected twice
 

@@ -141,3 +141,16 @@ impl Config {
         self.strict / 200
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_times_are_those_of_the_manual_and_keep_their_order() {
+        let it = Config::default();
+        let times = [it.tick(), it.lag(), it.silence, it.strict, it.patience(), it.gap(), it.word_life(), it.due()];
+        assert_eq!(times.map(|time| time.as_millis()), [500, 2500, 4000, 5000, 10_000, 16_000, 38_000, 54_000]);
+        assert!(times.is_sorted() && it.due() < it.merged && it.merged < it.withholding_max());
+    }
+}
