@@ -7,7 +7,8 @@
 **Cause.** A write was answered once it was on the leader's disk alone.
 
 **Fix.** On the cluster port, a reply is held until a second home has confirmed the leader's last write to its keys' hash slots. So reads wait as writes do, and only for their own hash slot. The handover collects
-from all homes in reach. If no home confirmed within 0.4 s, the reply left, which [notices](#notices) have since ended. With no other home linked, nothing is held.
+from all homes in reach. If no home confirmed within 0.4 s, the reply left, which [notices](#notices) have since ended. Once all other homes are dark, nothing is held.
+Most writes now reach that home as [carbons](../carbons.md).
 
 Waiting for all that the cell had written in the range would have needed no table, but would have made every read of a busy cell wait.
 
@@ -15,7 +16,7 @@ A dead leader also took with it what it had read ahead of a ship's backlog. So a
 
 **Tests.** In the `sessions` tests, `leaders::what_a_leader_has_shown_outlives_it`, `a_new_leader_shows_what_a_dead_one_had_read_ahead_of_a_backlog` and `leaders::homes_that_confirm_nothing_hold_up_one_reply_for_a_moment_and_no_other`.
 
-**Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and its sync between homes is no longer batched. 128 KiB for each leader.
+**Cost.** A write on the cluster port takes a round trip to the nearest home and that home's sync longer, and until carbons its sync between homes was not batched. 128 KiB for each leader.
 After a failover beside a backlog, cluster clients wait for each key that the backlog has changed, writes too. That is the open bug [tsess-4](tsess-4-a-failover-refuses-writes-beside-a-backlog.md).
 
 **A second model's verdict.** The argument holds for a leader with no linked home. With one linked, the 0.4 s are a choice, so that part stayed open in 0.7.0.
