@@ -76,6 +76,22 @@ An answer from a leader also made a debt and started a check of its range. At a 
 
 On three crowded processors, with `quick` builds, six depots took 3,000 pipelined `XADD`s a second before and 13,000 after, and 2,000 `EVAL`s before and 5,000 to 8,000 after.
 
+### Pushes and pops
+
+Timing every command at a depot that is no home showed the worst gap of all: a pipeline of `RPUSH` and `LPOP` ran at 1,000 a second, and at the leader at 40,000. The push went to the range's server and the pop to the leader,
+and each waited for the other to cross between them. **Taking away the debt made that 400,** since the check's probes had been hurrying that link. I had taken them for pure cost.
+
+So a depot remembers for 2 s which tags it has had decided, and sends their plain writes to the leader too. Reads go there only if the server would hold them, so a busy tag's reads stay spread over its homes.
+
+| thousands a second, at a depot that is no home | a release build of before | a `quick` build of after |
+| --- | --- | --- |
+| `RPUSH`, `LPOP` | 1.0 | 14 |
+| `ZADD`, `ZPOPMIN` | 1.4 | 26 |
+| `APPEND`, `SET` | 8 | 34 |
+| a script that reads | 1.9 | 32 |
+
+**At a home that is not the leader, pushes and pops still run at about 1,200.** It must take a push by itself, in case it is cut off, so each pair crosses to the leader and back by sync. A field cell is not steered, and gains nothing either.
+
 The errors that `bench_cluster.py` counts for these two are `BEHIND`. `valkey-benchmark` stops at any error on an ordinary port, and did not. So they are the refusals of requests that were under way when it closed its connections.
 
 ## Several leases

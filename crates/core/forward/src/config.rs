@@ -25,13 +25,15 @@ pub(crate) mod steering {
     pub const CAUTIOUS_HALF_LIFE: Duration = Duration::from_secs(4);
     /// A request that may have been held for this long has its replicas asked what they have.
     pub const HELD_LONG: Duration = Duration::from_millis(200);
+    /// For this long after a decision, its tag's writes go to its leader too.
+    pub const LED_LIFE: Duration = Duration::from_secs(2);
     /// A range is not steered for this long after a walk, since each turn makes `MESH CHANGES` give a page again.
     pub const WALK_REST: Duration = Duration::from_secs(10);
     /// A range that keeps changing folds older floors into its base.
     pub const FLOOR_LIFE: Duration = Duration::from_secs(10);
 
-    const RISING: [Duration; 9] =
-        [TURN, TICK, MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
+    const RISING: [Duration; 10] =
+        [TURN, TICK, MARGIN, LATE, COPY_TIME, HELD_LONG, HALF_LIFE, LED_LIFE, CAUTIOUS_HALF_LIFE, FLOOR_LIFE];
     const _: () = {
         let mut index = 1;
         while index < RISING.len() {

@@ -260,7 +260,8 @@ impl<W: Work> Session<W> {
         request.is_steerable = matches!(indexes[..], [index] if routes.list[index].may_steer(&request.job, peers, now));
         let way = match way {
             Way::Usual(server) if request.is_steerable => {
-                routes.list[indexes[0]].steer(&request, (server, &self.sides), peers, now)
+                let leader = routes.led_tags.leader_of(&request.job.positions, now);
+                routes.list[indexes[0]].steer(&request, (server, leader, &self.sides), peers, now)
             }
             way => routes.way_to_leader(
                 (&mut request, self.answered_at, self.wait_max(peers)),
@@ -397,6 +398,7 @@ impl<W: Work> Session<W> {
         }
         if course == Course::Led {
             probe!("session: a decision goes past its range's server");
+            (!peers.is_field).then(|| routes.led_tags.note(request.job.positions[0], peer, now));
         }
         if course == Course::Steered {
             probe!("session: a request is steered to another home");

@@ -7,11 +7,14 @@
 //!
 //! This runs under the router's one lock, and most of all in trouble. So a request weighs at most two homes, unless it has been late.
 //! A request that waits holds up all behind it in its session. So steering makes one wait only if that session has [rested](super::session::Session::may_stall).
+//!
+//! A write to a tag that the cell has lately had decided goes to that tag's leader, and so does a read that the server would hold.
+//! Otherwise a push and a pop would each wait for the other to cross between two homes. It waits for its pin to end only while both are prompt.
 
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Chore};
-use cellmesh_crdt::probe;
+use cellmesh_crdt::{Position, probe};
 
 use super::order::{Sides, names_its_keys};
 use super::peers::{Destinations, PeerIndex};
@@ -20,7 +23,7 @@ use super::route::{Own, Route};
 use super::routes::Way;
 use super::session::Request;
 use super::standing::Standing;
-use crate::config::steering::{COPY_TIME, FACTOR, LATE, MARGIN, TICK};
+use crate::config::steering::{COPY_TIME, FACTOR, LATE, LED_LIFE, MARGIN, TICK};
 use crate::{Failure, Goal, Job, Work};
 
 /// The home that a route's requests would go to in place of its server.
@@ -28,6 +31,27 @@ use crate::{Failure, Goal, Job, Work};
 pub(super) struct Rival {
     peer: Option<PeerIndex>,
     chosen_until: Duration,
+}
+
+/// The hash tags whose decisions have lately gone to another home than their server. It is only a hint, so one tag may displace another.
+#[derive(Default)]
+pub(super) struct LedTags(Vec<Option<(Position, PeerIndex, Duration)>>);
+
+impl LedTags {
+    const COUNT: usize = 1024;
+
+    #[inline]
+    pub fn note(&mut self, position: Position, leader: PeerIndex, now: Duration) {
+        self.0.resize(Self::COUNT, None);
+        self.0[usize::from(position.hash_slot()) % Self::COUNT] = Some((position, leader, now + LED_LIFE));
+    }
+
+    /// The leader, if all these positions are in one such tag.
+    #[inline]
+    pub fn leader_of(&self, positions: &[Position], now: Duration) -> Option<PeerIndex> {
+        let (noted, leader, until) = (*self.0.get(usize::from(positions.first()?.hash_slot()) % Self::COUNT)?)?;
+        (now < until && positions.iter().all(|at| noted.tag_range().contains(at))).then_some(leader)
+    }
 }
 
 impl Route {
@@ -51,7 +75,7 @@ impl Route {
     pub(super) fn steer<W: Work>(
         &mut self,
         request: &Request<W>,
-        (server, sides): (PeerIndex, &Sides),
+        (server, leader, sides): (PeerIndex, Option<PeerIndex>, &Sides),
         peers: &mut Destinations<W>,
         now: Duration,
     ) -> Way {
@@ -67,6 +91,17 @@ impl Route {
             .or_else(of_cell)
             .or_else(|| sides.of_causes(job).next()?);
         let pin = pin.filter(|peer| *peer == server || self.is_fit(*peer, peers));
+        let is_prompt =
+            |peer: &PeerIndex| peers[*peer].link.iter().any(|it| it.pace.expected(job.is_write, now) <= LATE);
+        let leader = leader.filter(|it| !request.has_come_back && self.is_fit(*it, peers) && is_prompt(it));
+        if let Some(leader) = leader.filter(|_| job.is_write) {
+            if pin.is_none_or(|pin| pin == leader) {
+                probe!("session: a write follows its tag's decisions");
+                return way_to(leader);
+            } else if request.may_wait && pin.iter().all(is_prompt) && now < request.made_at + LATE {
+                return Way::Awaited(Failure::Behind);
+            }
+        }
         let present = pin.unwrap_or(server);
         let cost = self.cost(job, present, peers, now);
         if cost <= MARGIN {
@@ -74,7 +109,7 @@ impl Route {
         }
         let other = match present == server {
             _ if request.has_come_back => self.best(job, cost, peers, now),
-            true => self.rival(peers, now),
+            true => leader.or_else(|| self.rival(peers, now)),
             false => Some(server),
         };
         // What the other must still be sent only adds to its cost, so that is looked up last.

@@ -185,3 +185,17 @@ fn a_late_request_whose_range_is_split_meanwhile_is_still_answered() {
     world.tell_map(depot);
     assert_eq!(world.receive(client, 1), "OK");
 }
+
+#[test]
+fn pushes_follow_their_pops_to_the_leader_and_wait_for_no_sync() {
+    // Its homes never sync.
+    let mut world = World::new();
+    world.pass(Duration::from_secs(3));
+    for tag in (0..12).map(|number| format!("{{q{number}}}")) {
+        let (depot, pair) = (core_besides(world.homes(&tag)), format!("RPUSH {tag} x; LPOP {tag}"));
+        assert_eq!(world.run_at(depot, &format!("LPOP {tag}")), "nil");
+        world.pass(LATE);
+        let replies = run_within(&mut world, depot, &[&*pair; 20].join(";"), STEP * 9);
+        assert_eq!(replies, ["1; x"; 20].join("; "), "{tag}");
+    }
+}
