@@ -86,6 +86,12 @@ impl Map {
                     self.keep_earlier_retirements();
                 }
             }
+            Change::EditMapSettings { seen, .. } if *seen != self.settings_stamp() => {
+                return Err(Refusal::Overtaken(self.settings()));
+            }
+            Change::EditMapSettings { edits, .. } => {
+                self.edit(&Change::EditSettings { seen: self.settings(), edits: edits.clone() })?;
+            }
             Change::RecallSettings(settings) => self.join_settings(settings),
             Change::JoinRanges(claims) => self.join_ranges(claims),
             Change::Heard(cells) => self.note_heard(cells),

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Position, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::{Awaited, CellSpec, DiskId, RoundStep, Settings, SlotId, Step, Stretch, Version};
+use crate::{Awaited, CellSpec, DiskId, Revision, RoundStep, Settings, SlotId, Step, Stretch, Version};
 
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +131,13 @@ pub enum Change {
     RecallSettings(Settings),
     /// Makes one range of those in each claim, if they are alike. Each claim has the version of the map that showed them so.
     JoinRanges(Vec<Claim>),
+    /// As [`Change::EditSettings`], for edits that were worked out on the map's own table. The voters' log is spared a copy of that.
+    EditMapSettings {
+        /// The version that last changed that table, and its revision, which tells histories apart.
+        seen: (Version, Revision),
+        /// The new entries.
+        edits: Settings,
+    },
 }
 
 impl Change {

@@ -12,7 +12,7 @@ use cellmesh_crdt::{Blob, CellId, protocol};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::forgetting::Sweeps;
-use crate::{Map, Refusal, Version};
+use crate::{Change, Map, Refusal, Version};
 
 /// Orders the changes to settings: their time in Unix milliseconds, or one more than the last if that is higher.
 pub type Revision = u64;
@@ -231,6 +231,17 @@ impl Map {
         settings.set_finished_protocol(protocol::latest(), 0);
         self.join_settings(&settings);
         self
+    }
+
+    /// The short change that makes these edits to that table, if it is this map's and all voters know the form.
+    pub fn change_of_settings(&self, seen: &Settings, edits: &Settings) -> Option<Change> {
+        (self.finished_protocol() >= Some(protocol::V8) && self.settings() == *seen)
+            .then(|| Change::EditMapSettings { seen: self.settings_stamp(), edits: edits.clone() })
+    }
+
+    pub(crate) fn settings_stamp(&self) -> (Version, Revision) {
+        let stamps = self.policy.settings.values().map(|(version, setting)| (*version, setting.revision));
+        stamps.fold((0, 0), |most, next| (most.0.max(next.0), most.1.max(next.1)))
     }
 
     pub(crate) fn edit_settings(&mut self, seen: &Settings, edits: &Settings) -> Result<(), Refusal> {

@@ -98,7 +98,7 @@ impl Edit {
     /// Ends once this cell goes by the change. Returns its revision and the reply. The error is a reply's text.
     pub async fn make(self, executor: Arc<Executor>, now: Now) -> Result<(Revision, Reply), String> {
         let (mut seen, mut has_heard_voters) = (executor.users.settings(), false);
-        for _ in 0..TRIES_MAX {
+        for tries in 0..TRIES_MAX {
             let revision = seen.next_revision(now.unix_ms);
             let draft = Draft { executor: &executor, seen: &seen, revision, edits: Settings::default() };
             let (edits, reply) = match draft.work_out(&self).await {
@@ -110,7 +110,10 @@ impl Edit {
                 drafted => drafted?,
             };
             // Even a change of nothing is proposed, since this cell's table may be an old one.
-            match executor.host.propose(Change::EditSettings { seen: seen.clone(), edits: edits.clone() }).await {
+            let map = executor.view.load().map.clone().filter(|_| tries == 0);
+            let short = map.and_then(|map| map.change_of_settings(&seen, &edits));
+            let change = short.unwrap_or_else(|| Change::EditSettings { seen: seen.clone(), edits: edits.clone() });
+            match executor.host.propose(change).await {
                 Ok(()) => seen.join(&edits),
                 Err(ProposalError::Refused(Refusal::Overtaken(theirs))) => {
                     seen.join(&theirs);

@@ -1,7 +1,7 @@
 //! What each change does to the replica lists.
 
 use cellmesh_crdt::Position;
-use cellmesh_map::{CellSpec, Change, DiskId, Map, Refusal, Status, Stretch};
+use cellmesh_map::{CellSpec, Change, DiskId, Map, Refusal, Setting, Settings, Status, Stretch};
 use itertools::Itertools;
 
 use crate::{announce, core, endings, finish_moves, formed, ship, slot_count};
@@ -120,4 +120,24 @@ fn a_slot_whose_homes_never_started_is_served_by_those_that_replace_them() {
     assert!(map.ranges().any(|range| range.active_homes().next().is_none()));
     map.apply(&Change::Retire("c3".into())).unwrap();
     assert!(map.ranges().all(|range| range.active_homes().count() == 1));
+}
+
+#[test]
+fn an_edit_of_the_maps_own_settings_names_them_in_a_few_bytes_and_is_refused_once_they_have_changed() {
+    let user = |name: &str, revision| {
+        let mut edits = Settings::default();
+        edits.put(name.into(), Setting { revision, value: Some([0; 100].into()) });
+        edits
+    };
+    let mut map = formed(1, [core(0)]);
+    assert_eq!(map.change_of_settings(&map.settings(), &user("first", 9)), None);
+    map = map.finished();
+    let (seen, late) = (map.settings(), map.change_of_settings(&map.settings(), &user("late", 9)).unwrap());
+    for revision in 10..20 {
+        let change = map.change_of_settings(&map.settings(), &user(&revision.to_string(), revision)).unwrap();
+        assert!(postcard::to_stdvec(&change).unwrap().len() < 120);
+        map.apply(&change).unwrap();
+    }
+    assert!(map.settings().value("10").is_some() && map.change_of_settings(&seen, &user("late", 30)).is_none());
+    assert_eq!(map.clone().apply(&late), Err(Refusal::Overtaken(map.settings())));
 }
