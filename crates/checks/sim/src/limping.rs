@@ -42,6 +42,9 @@ pub struct Limping {
     /// How many depots there are
     #[arg(long, default_value_t = Self::FULL.depots, value_parser = clap::value_parser!(u16).range(3..=1000))]
     pub depots: u16,
+    /// How many of them keep each slot
+    #[arg(long, default_value_t = Self::FULL.copies, value_parser = clap::value_parser!(u8).range(2..))]
+    pub copies: u8,
     /// How many of them become short of processors. They have no clients of their own
     #[arg(long, default_value_t = Self::FULL.short)]
     pub short: u16,
@@ -115,6 +118,7 @@ impl Limping {
     /// Each of the nine can do about two thirds of what it would be sent.
     pub const FULL: Self = Self {
         depots: 40,
+        copies: 3,
         short: 9,
         short_percent: 50,
         rate: 480,
@@ -176,7 +180,7 @@ impl Run {
         limits.session.awaited_replies_max = AWAITED_REPLIES_MAX;
         (limits.replica.shards, limits.replica.segment_bytes_min, limits.replica.segment_bytes_max) =
             (4, 8192, 1 << 18);
-        let mut world = World::new(&specs, 3, limits, Timing::Ticks(TICK));
+        let mut world = World::new(&specs, specs.len().min(plan.copies.into()), limits, Timing::Ticks(TICK));
         // Looking for torn keys after each merge would take most of the run.
         world.has_uneven_keys = true;
         world.all().for_each(|cell| world.start(cell));

@@ -70,7 +70,7 @@ pub enum Chore {
     Look,
     /// A command runs.
     Command,
-    /// A router weighs a home. Only tests count these.
+    /// A router weighs a home, a late request or a sighting. Only tests count these.
     Weighing,
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{Chore, chore_count};
 use cellmesh_sim::Limping;
 
 const SMALL: Limping =
@@ -22,4 +23,14 @@ fn depots_that_are_short_of_processors_leave_no_trouble_behind() {
 fn a_run_that_charges_for_work_replays_exactly() {
     let plan = Limping { depots: 4, short: 1, rate: 200, short_percent: 10, seconds: 1, seconds_after: 0, ..SMALL };
     assert_eq!(plan.run(|_, _| ()), plan.run(|_, _| ()));
+}
+
+#[test]
+fn routers_do_a_few_steps_for_each_request_when_most_of_ten_homes_are_late() {
+    let plan = Limping { depots: 14, copies: 10, short: 11, short_percent: 3, seconds: 3, seconds_after: 0, ..SMALL };
+    let figures = plan.run(|_, _| ());
+    assert!(figures.short.percentile(99) > Duration::from_millis(100), "none is late:\n{figures}");
+    // Three depots have clients, for five seconds, and forward four requests in fourteen.
+    let each = chore_count(Chore::Weighing) / (3 * 5 * u32::from(plan.rate) * 4 / 14);
+    assert!((1..=20).contains(&each), "{each} for each request");
 }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_crdt::planted::{Chore, chore_count};
+use cellmesh_forward::Lull;
 use cellmesh_map::Change;
 use itertools::Itertools;
 
+use crate::detours::tell_all;
 use crate::world::{STEP, World, core_besides};
 
 const LATE: Duration = Duration::from_millis(400);
@@ -133,7 +135,7 @@ fn an_element_does_not_overtake_a_write_to_its_tag_in_the_same_pipeline() {
     world.hold_answers(server, depot, LATE);
     let client = world.connect(depot);
     world.send(client, "INCR {t}job");
-    world.pass(LATE / 8);
+    world.pass(LATE / 4);
     world.send(client, "SADD {t}queue 1");
     world.pass(LATE / 2);
     assert_ne!(world.run_at(other, "EXISTS {t}queue; EXISTS {t}job"), "1; 0");
@@ -176,13 +178,13 @@ fn the_router_weighs_only_a_few_homes_for_each_request_however_long_all_are_late
 fn a_late_request_whose_range_is_split_meanwhile_is_still_answered() {
     let (mut world, [depot, server, _]) = settle();
     let client = world.connect(depot);
-    assert_eq!(world.run(client, "INCR {t}j"), "1");
-    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run(client, "INCR {t}j; INCR {t}k"), "1; 1");
+    world.hold_answers(server, depot, LATE * 3);
     world.send(client, "MSET {t}j 2 {t}k 2");
     world.pass(STEP * 2);
     let at = Position::of(b"{t}j").max(Position::of(b"{t}k"));
     world.map.apply(&Change::Split { slot: world.slot_of("{t}j"), at }).unwrap();
-    world.tell_map(depot);
+    tell_all(&mut world);
     assert_eq!(world.receive(client, 1), "OK");
 }
 
@@ -198,4 +200,45 @@ fn pushes_follow_their_pops_to_the_leader_and_wait_for_no_sync() {
         let replies = run_within(&mut world, depot, &[&*pair; 20].join(";"), STEP * 9);
         assert_eq!(replies, ["1; x"; 20].join("; "), "{tag}");
     }
+}
+
+#[test]
+fn a_moment_of_silence_does_not_let_an_increment_go_to_a_second_home() {
+    let (mut world, [depot, server, other]) = settle();
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    world.hold_answers(other, depot, LATE);
+    let [first, second] = [(); 2].map(|()| world.connect(depot));
+    world.send(first, "INCR {t}new");
+    world.pass(STEP * 6);
+    assert_eq!(world.run_at(other, "GET {t}new"), "1");
+    world[depot].service.handle_link_lull(&other.into(), Lull::Short, world.clock(depot));
+    world.send(second, "INCR {t}new");
+    world.pass(STEP * 2);
+    world[depot].service.handle_link_lull(&other.into(), Lull::None, world.clock(depot));
+    assert_eq!(world.receive(first, 1), "1");
+    world.replicate(other, server);
+    assert_eq!(world.receive(second, 1), "2");
+}
+
+#[test]
+fn an_element_waits_for_no_write_that_its_part_of_a_split_tag_never_gets() {
+    let (mut world, [depot, server, other]) = settle();
+    let [job, queue] =
+        ["{t}j", "{t}k"].into_iter().sorted_by_key(|key| Position::of(key.as_bytes())).collect_array().unwrap();
+    let at = Position::of(queue.as_bytes());
+    world.map.apply(&Change::Split { slot: world.slot_of(job), at }).unwrap();
+    tell_all(&mut world);
+    world.hold_answers(server, depot, LATE);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    assert_eq!([world.run_at(depot, &format!("INCR {job}")), world.run_at(other, &format!("GET {job}"))], ["1", "1"]);
+    world.map.apply(&Change::Join(at)).unwrap();
+    tell_all(&mut world);
+    world.pass(LATE * 2);
+    let client = world.connect(depot);
+    world.send(client, &format!("MESH ONCE token SADD {queue} 1"));
+    world.pass(STEP * 10);
+    world.replicate(other, server);
+    world.pass(STEP * 10);
+    assert_eq!(world.take(client), "1");
 }

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_crdt::probe;
 
 use super::Router;
@@ -35,6 +36,7 @@ impl<W: Work> Router<W> {
         let link = self.peers[peer].link.as_ref().expect("it was just found");
         let (mut held, mut movable) = (BTreeSet::new(), BTreeMap::new());
         for request in due.iter().filter_map(|watched| link.watched(watched)) {
+            planted::count_chore(Chore::Weighing);
             let waited = now - request.sent_at;
             // A home that is slow for all need not be holding it.
             if request.may_be_held && waited >= HELD_LONG + link.pace.last_usual() * FACTOR {
