@@ -1,5 +1,7 @@
 //! Values that need longer than their link stays up, and values of which only a little has changed.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Cluster, Command, Cut, Shape, Traffic, command};
 
@@ -140,12 +142,25 @@ async fn documents_that_are_saved_whole_with_two_fields_changed_cost_little() ->
 }
 
 /// Stops a depot cleanly just after it has taken 2 MB, and reads that at the other.
-async fn stop_after_a_large_write(bytes_per_second: f64) -> Result<()> {
+async fn stop_after_a_large_write(bytes_per_second: f64, drops_link: bool) -> Result<()> {
     let cluster = start(2, 0).await?;
     cluster.wait_until_caught_up().await?;
     cluster.relay.shape("core-1", Shape { bytes_per_second: Some(bytes_per_second), ..Shape::default() });
     assert_eq!(cluster.run("core-1", command!["SET", "photo", noise(0, 2_000_000)]).await?, "OK");
-    assert!(cluster.stop("core-1").await?.success());
+    let sent_bytes = || cluster.relay.traffic("core-1").sent_bytes;
+    let halfway_bytes = sent_bytes() + 1_000_000;
+    let drop_link = async {
+        while drops_link && sent_bytes() < halfway_bytes {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        if drops_link {
+            cluster.relay.isolate("core-1", Cut::Reset);
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            cluster.relay.rejoin("core-1");
+        }
+    };
+    let (stopped, _) = tokio::join!(cluster.stop("core-1"), tokio::time::timeout(Duration::from_secs(30), drop_link));
+    assert!(stopped?.success());
     let length = cluster.connect_local("core-2").await?.run("STRLEN photo").await?;
     assert_eq!(cellmesh_harness::render(&length), "2000000", "the write was not handed over");
     Ok(())
@@ -153,10 +168,15 @@ async fn stop_after_a_large_write(bytes_per_second: f64) -> Result<()> {
 
 #[tokio::test]
 async fn a_clean_stop_hands_over_a_write_that_takes_seconds_to_cross() -> Result<()> {
-    stop_after_a_large_write(400_000.0).await
+    stop_after_a_large_write(400_000.0, false).await
+}
+
+#[tokio::test]
+async fn a_clean_stop_hands_over_a_write_though_its_link_drops_meanwhile() -> Result<()> {
+    stop_after_a_large_write(400_000.0, true).await
 }
 
 #[tokio::test]
 async fn a_clean_stop_hands_over_a_write_that_takes_a_minute_to_cross() -> Result<()> {
-    stop_after_a_large_write(20_000.0).await
+    stop_after_a_large_write(20_000.0, false).await
 }

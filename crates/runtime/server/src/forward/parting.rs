@@ -20,6 +20,8 @@ const HANDING_TIME_MAX: Duration = Duration::from_secs(2);
 const SOLE_WRITES_TIME: Duration = Duration::from_secs(13);
 /// A link counts as standing still once what it has to carry has not shrunk for this long.
 const STANDSTILL: Duration = Duration::from_secs(8);
+/// How long such a link may take to come back once it has ended.
+const RELINKING_TIME: Duration = Duration::from_secs(3);
 const WEIGHING_GAP: Duration = Duration::from_secs(2);
 /// Pings and words come and go.
 const NOISE_BYTES: u64 = 1 << 10;
@@ -76,25 +78,35 @@ fn bytes_to_carry(Connection { socket, link, .. }: &Connection, storage: &Storag
     link.status(storage.replica()).outgoing.bytes + queued_bytes as u64 + socket.unacknowledged_bytes()
 }
 
-/// Returns whether every linked home has confirmed all that this cell had.
+/// Returns whether every linked home has confirmed all that this cell had, and no link has ended with its sole writes.
 async fn hand_over(cell: &CellId, storage: &Storage, syncer: &Syncer, began_at: Instant) -> bool {
     let ((known, lsn), ends_at) = (storage.replica().latest(&RING), Instant::now() + HANDING_TIME_MAX);
     if !matches!(tokio::time::timeout(HANDING_TIME_MAX, storage.synced(lsn)).await, Ok(Ok(()))) {
         return false;
     }
     let mut crossing = Crossing { bytes: 0, weigh_at: began_at, ends_at: began_at + SOLE_WRITES_TIME };
+    // What any link has confirmed, what any was to carry, and until when one may come back for that.
+    let (mut copied, mut begun, mut relinks_until) = (Knowledge::default(), Knowledge::default(), began_at);
     loop {
-        let mut homes = syncer.connections();
+        let (mut homes, now) = (syncer.connections(), Instant::now());
         homes.retain(|it| it.link.is_in_core());
-        let copied = Knowledge::joined(&Vec::from_iter(homes.iter().map(|it| it.link.confirmed())));
+        homes.iter().for_each(|it| copied.join(&it.link.confirmed()));
         let owed = |it: &Connection| known.over(it.link.shared().iter());
         homes.retain(|it| !it.link.confirmed().covers_all(&owed(it)));
-        let lacks_sole_writes = |it: &Connection| owed(it).beyond(&copied).most(&RING).dots_of(cell).next().is_some();
-        let takers = Vec::from_iter(homes.iter().filter(|it| lacks_sole_writes(it)));
+        let has_sole_writes = |owed: &Knowledge| owed.beyond(&copied).most(&RING).dots_of(cell).next().is_some();
+        let takers = Vec::from_iter(homes.iter().filter(|it| has_sole_writes(&owed(it))));
+        takers.iter().for_each(|it| begun.join(&owed(it)));
         let weigh = || takers.iter().map(|it| bytes_to_carry(it, storage)).sum();
-        let ends_at = if takers.is_empty() { ends_at } else { ends_at.max(crossing.follow(weigh, Instant::now())) };
-        if homes.is_empty() || Instant::now() >= ends_at {
-            return homes.is_empty();
+        let is_stranded = takers.is_empty() && has_sole_writes(&begun);
+        let ends_at = if takers.is_empty() {
+            ends_at.max(if is_stranded { relinks_until } else { began_at })
+        } else {
+            relinks_until = now + RELINKING_TIME;
+            ends_at.max(crossing.follow(weigh, now))
+        };
+        let is_done = homes.is_empty() && !is_stranded;
+        if is_done || now >= ends_at {
+            return is_done;
         }
         homes.iter().for_each(|it| syncer.hurry_to(it.socket.peer()));
         tokio::time::sleep(LOOK_GAP * 4).await;

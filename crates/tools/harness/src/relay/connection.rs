@@ -99,6 +99,8 @@ impl Route {
             let mut buffer = vec![0; CHUNK_BYTES_MAX];
             let mut buffer_sized_for = None;
             loop {
+                // The shape may change meanwhile, and a whole chunk would be seconds of silence on a slow line.
+                from.readable().await?;
                 let rate = path.iter().filter_map(|direction| direction.shape().bytes_per_second).reduce(f64::min);
                 let bytes_in = |time: Duration| rate.map_or(usize::MAX, |rate| (rate * time.as_secs_f64()) as usize);
                 if rate.is_some() && rate != buffer_sized_for {
