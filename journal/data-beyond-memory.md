@@ -15,6 +15,9 @@ With 15 million counters at depots of 256 MiB, clients got 21,000 refusals. Link
 | Compact a backlog's flushes at 10 files in place of 4 | Four depots wrote 4.7 GB for 4 million keys in place of 5.7, in the same time. It leaves less room under the 18. Not kept. |
 | A smaller first level for them, with 4 or 10 files | 5.4 and 6.0 GB. Not kept. |
 
+That stall did not come again on three cores, with or without the rule, so only the simulator shows its effect. Nor is it why depots passed their memory:
+with the rule and no stall, the same backlog took one to 272 MiB of 256, in a merge of six minutes. That cause is not found.
+
 We had taken compaction for most of what a depot writes. It is a third. The log is nearly half, since each block is written twice.
 
 ## Compression kept a ship slow

@@ -67,3 +67,8 @@ Behind an 11-minute backlog at 400 kbit/s and 800 ms with 1% loss, two of three 
 A link counts as down for readers after 4 s without a byte, and that was judged by the stream. The link's own timeout already knew that a repair is no silence,
 but did not tell readers. A lossy connection that has been quiet for a second now asks the kernel each second whether segments have come. The cause was
 inferred, not traced.
+
+## A stop took a dropped link for a finished handover
+
+A depot that stops waits until no linked home lacks its writes. That is also true once the link has ended, so one drop ended the handover with no warning. It now remembers what a link was to carry, and waits 3 s for another.
+A test met this by chance. Its relay had begun a read of 64 KiB before the line was slowed to 20 kB/s, and delivered that whole after over 3 s of silence. The relay now looks at the line only when bytes have come.
