@@ -25,6 +25,9 @@ We had taken compaction for most of what a depot writes. It is a third. The log 
 A ship compresses its backlog until a link has carried 12 MB/s, which shows that it is not billed. With few processors, or a busy depot, compressing itself kept the rate under that.
 Each document was then expanded, packed, unpacked and squeezed again. A round trip under 3 ms now also shows that a link is not billed, if it has been seen to carry twice the rate.
 
+One return of 2.3 GB that was so caught took 60 s and 47 CPU seconds a GB, and with the rule 29 s and 36. Tests shared the first one's cores.
+A ship that gets past the rate by itself gains nothing: `scripts/bench_cold_return.py --gigabytes 1` gave 70, 76 and 59 MB/s before, and 67, 67 and 70 after.
+
 ## What bounds a cold return
 
 A GB of documents is 0.52 GB squeezed. The ship reads that once, three hops copy and encrypt it, and three homes write it and merge 265,000 keys. That is about 10 CPU seconds and 1.6 GB of writes.
