@@ -23,16 +23,19 @@ Shared and own frames go in one batch, or a ship that also holds a tag of its ow
 
 ## What each change gains
 
-Two homes and 48 ships stand for 240, unless a row says otherwise. All ran on four processors of a machine with a load of 50 to 150, one run each, so the figures are rough.
+Two homes and 48 ships stand for 240, unless a row says otherwise. All ran on four processors of a machine with a load of 50 to 150, mostly once each, so the figures are rough.
 The old code is a release build and the new a `quick` one, which costs about 1.4 times as much in threads that did not change.
 
 | | a home, ms a second: before | after |
 | --- | --- | --- |
 | one home and 24 ships, calm | 671 | 310 |
+| the same by `scripts/bench_shared_tag.py`, three times in turn | 586, 552, 556 | 250, 232, 222 |
+| the same, in the first 10 s of a return | 907 | 715 |
 | nine restarts, calm | 678 and 688 | 268, with a fifth of the reads |
 | nine restarts, a return | 932 and 1,066, with 40 s of lag and `BEHIND` | 422 and 547, with a fifth of the reads, and nothing refused |
 
 In the first row a ship got 93 kB a second, for 69. The old windows lasted 2 s there, and built on their stream.
+In the second the worst lag fell from 2.3–2.7 s to 1.6–1.8, but a ship took 92 to 95 ms a second, for 50 to 55. The build explains about half of that rise, and the shorter windows probably the rest.
 
 | later change | the share of a home that it removed, by its profile |
 | --- | --- |
@@ -54,6 +57,8 @@ In a starved return, we counted why links listed records themselves. 2,462 MB we
 In the calm, with 12 links, a home's profile was: merging 35%, clients 18%, the store and the log 14%, and sending 14%, of which the one window is 10. No function has over 5% of its own.
 A merge copies each changed part for the state, the log and history, and a counter's read walks all its runs. Those are next.
 
+**A return misses the aim of 350.** In its first 10 s, reading six ships' sweeps from the journals took 18% of a home. Own listing took about 10% more, probably on those links, whose spans are followed in parts until their sweeps end.
+
 **Words are not shared.** In that starved return they took 1.8% of a home, and fetches 2.7%. Each link's word depends on what its peer has confirmed, and the dates are already looked up once a turn.
 A shared word would name writes that a holder has, which changes what reads wait for. That is not worth 5 ms a second.
 
@@ -69,8 +74,8 @@ of the inventory and of own writes, most of them to every linked depot.
 | A compression stream for each lane | Each lane pays for each form once: about 90 kB. On paper. |
 | **The ship names its tags once on a link, and both ends compress with them** | Chosen. No message changes, and no agreement is needed. |
 
-A `Want` of 53 kB now takes 90 B. The return took 77 and 99 kB if the tags had rested for 75 s, and 81 and 130 kB after 5 s, while each tag still has numbers of its own.
-The higher figures include a change of homes. What is left is 4.7 kB a link for the tags, 2 kB a link for their names, and words that date subsets of them.
+A `Want` of 53 kB now takes 90 B. The return took 77 and 99 kB if the tags had rested for 75 s, and 81, 91 and 130 kB after 5 s, while each tag still has numbers of its own.
+The run of 99 kB included a change of homes, whose messages have since been added to the dictionary. What is left is 4.7 kB a link for the tags, 2 kB a link for their names, and words that date subsets of them.
 
 **Restarts still cost.** A return sends a whole vector in each `Want` and in the inventory for each linked depot, at about 13 B for each actor that there has ever been.
 An entry cannot be left out, or the peer would send all that actor's writes again. So the ends must find their difference, by the sketch that comparisons use, at one more round trip before the first frame. That is not built.
