@@ -1,6 +1,6 @@
 # leaders-1: a write that a leader forwards is answered with one copy
 
-**This is open.** A cluster client's replies go back until a dead depot returns. The writes then merge, unless its disk is lost. 0.7.0 has it too.
+A cluster client's replies went back until a dead depot returned. The writes then merged, unless its disk was lost. 0.7.0 has it too, and so has a cluster until `MESH UPGRADE FINISH`.
 
 **Found by** a record of cluster clients under faults. Two connections got the same reply to `INCR` from a leader that had just restarted, so that leader had not run both itself.
 
@@ -15,18 +15,30 @@
 
 The first takes one fault, and the balancer may split a tag by itself. For the second, the other two homes were 80 ms apart.
 
-**Cause.** A hash slot has one leader, which forwards the keys that it does not serve. `Session::hold_replies` holds a reply only for the leader's own writes.
-The home that runs a forwarded request answers as it does for the ordinary port, once its own disk has the write. When it dies, the leader closes the connections that saw that, but a cluster client's session is all its connections.
+**Cause.** A hash slot has one leader, which forwards the keys that it does not serve. `Session::hold_replies` held a reply only for the leader's own writes.
+The home that runs a forwarded request answered as it does for the ordinary port, once its own disk had the write. When it dies, the leader closes the connections that saw that, but a cluster client's session is all its connections.
 
-A home that has cluster clients of its own sends carbons of all its writes. No reply here waits for those, but they probably explain why the third row has become rare.
+A home that has cluster clients of its own sends carbons of all its writes. No reply here waited for those, but they probably explain why the third row had become rare.
 
-**What would mend it.** Nothing was built.
+**Options.**
 
 | option | verdict |
 | --- | --- |
 | The leader holds the reply, and asks the homes as `WAIT` does | It does not cover a read of another client's write. And a reply that has been made can no longer become an error. |
 | A leader that does not serve a key refuses it | A split tag would be refused for good, and a restored depot's keys until it has caught up. |
 | A cell that is catching up leads only if no other can, like one with a full disk | It mends the second and third rows, and saves the hop. The fleet's reports must say so. |
-| A forwarded job says that it is a cluster client's, and the home holds its answer by `Executor::awaited_for` | It mends all rows, for reads too. It needs a new form on the link, and a leader that holds no copy must refuse what the other homes have only in carbons or notices. |
+| A forwarded job says that it is a cluster client's, and the home waits for a carbon or one notice, as a leader does | Only a takeover gathers those, and none follows the death of a home that does not lead. The leader could turn to the home that knows nothing. |
+| The same, but the home waits for sync, or until every home has notice | Chosen. The leader's floors lead it to a write that sync has brought, and any home refuses one that it has only had notice of. |
 
-**Tests.** `forwarding_leaders::` in `sessions`, which are expected to fail.
+**Fix.** `Order::Led` marks the request. Its answer goes in a line of its own, so it holds up no other client, lease or carbon, and leaves when `Executor::awaited_for_leader` allows.
+No timer lets it go: a leader that cannot wait says `UNCERTAIN` or `BEHIND`. A home answers alone once all others but the leader are dark, since a leader that is catching up confirms nothing.
+
+On real cells no reply went back in 3 kills with a split tag, 4 after a restore and 4 on an empty disk.
+
+**What it costs.** Such a write takes a round trip between homes, and hurries sync. If a home dies while the leader catches up, the last one holds its answers for 4 s, until the dead one is dark.
+The restored leader's 36 clients got about 45 `UNCERTAIN` and up to 460 `BEHIND` for each kill, where they had got 17 and up to 8. That `BEHIND` is for keys whose last write only the dead home has.
+
+**Not tested.** A new leader forgets within a second what a takeover has reported as missing in a range that it does not hold. The homes there refuse what they have had notice of, but not what a former leader left only in a carbon.
+So with a split tag, that carbon must have been merged and synced by then.
+
+**Tests.** `forwarding_leaders::` in `sessions` covers writes, transactions, scripts, a read of another client's write, and a home that reaches only the leader.

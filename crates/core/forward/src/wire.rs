@@ -102,6 +102,8 @@ pub(crate) enum Order<W> {
     RunIfWritable(Run<W>),
     /// From protocol 7 on: what the next request of this message is to show.
     Causes(#[serde(deserialize_with = "crate::metered_list")] Vec<Cause>),
+    /// From protocol 8 on: the next request of this message is [a cluster client's](Run::is_led).
+    Led,
 }
 
 /// Some of a cell's [causes](crate::Causes).
@@ -161,6 +163,9 @@ pub struct Run<W> {
     /// Whether its cell takes the replica's disk to be writable, and so has looked for no other. The order says that.
     #[serde(skip)]
     pub expects_writable: bool,
+    /// Whether its cell asks as the leader of a cluster client, so that the answer must outlive the replica. The order before it says that.
+    #[serde(skip)]
+    pub is_led: bool,
     /// For a write, how many milliseconds longer than its message's lease it may take to start.
     pub(crate) grace_ms: Option<u16>,
     /// For how many milliseconds after it has arrived its answer is still of use.

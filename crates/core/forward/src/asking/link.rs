@@ -228,6 +228,7 @@ impl<W: Work> LinkForwarder<W> {
             flight,
             may_wait: request.may_wait,
             expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
+            is_led: request.is_led && self.facts.id != OWN_LINK && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             patience_ms: u16::try_from(patience.as_millis()).unwrap_or(u16::MAX),
             is_free: request.course == Course::StaysHere,
@@ -236,6 +237,9 @@ impl<W: Work> LinkForwarder<W> {
             resp3: request.protocol == Protocol::Resp3,
             work: &request.job.work,
         };
+        if run.is_led {
+            self.push(stream, &Order::Led);
+        }
         self.push(stream, &if run.expects_writable { Order::RunIfWritable(run) } else { Order::Ask(Ask::Run(run)) });
         let draft = &mut self.streams[stream].outgoing;
         draft.requests.push(self.sent.vacant_key());

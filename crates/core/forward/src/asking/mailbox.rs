@@ -32,6 +32,8 @@ pub struct Submission<W> {
     pub user: Arc<dyn Login>,
     /// The form of its replies.
     pub protocol: Protocol,
+    /// Whether they are [a cluster client's](crate::Run::is_led).
+    pub is_led: bool,
     /// Where their outcomes go.
     pub mailbox: Arc<Mailbox>,
     /// Each with whether it may wait for a replica to catch up.

@@ -57,6 +57,7 @@ pub(super) struct Request<W> {
     pub session: SessionId,
     pub ticket: Ticket,
     pub protocol: Protocol,
+    pub is_led: bool,
     /// Its place among all requests, which it keeps if it must be sent again.
     pub order: u64,
     pub made_at: Duration,

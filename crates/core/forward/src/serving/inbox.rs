@@ -113,13 +113,18 @@ impl<W: Work> Inbox<W> {
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`, and the uptime at which the link brought it. After an
     /// error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], arrived_at: Duration) -> Result<(), WireError> {
-        let mut causes = Vec::new();
+        let (mut causes, mut is_led) = (Vec::new(), false);
         wire::read_asks(message, |stream, lease_end, order| match order {
             Order::Ask(login @ Ask::Login(..)) => self.enqueue((login, Vec::new()), stream, lease_end, arrived_at),
+            Order::Ask(Ask::Run(run)) => {
+                let ask = Ask::Run(Run { is_led: take(&mut is_led), ..run });
+                self.enqueue((ask, take(&mut causes)), stream, lease_end, arrived_at);
+            }
+            Order::Led => is_led = true,
             Order::Ask(ask) => self.enqueue((ask, take(&mut causes)), stream, lease_end, arrived_at),
             Order::Causes(new) => causes = new,
             Order::RunIfWritable(run) => {
-                let ask = Ask::Run(Run { expects_writable: true, ..run });
+                let ask = Ask::Run(Run { expects_writable: true, is_led: take(&mut is_led), ..run });
                 self.enqueue((ask, take(&mut causes)), stream, lease_end, arrived_at);
             }
             Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),

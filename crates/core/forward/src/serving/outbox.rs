@@ -1,6 +1,7 @@
 //! The answers to a peer. Each message says what the replica knew when it answered, and leaves once that is on disk.
 //!
 //! Answers that show only what is on disk already go in messages of their own, which pass those that wait for the log.
+//! Those for cluster clients have their own too, and hold up no others while they wait for a second home.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +26,8 @@ pub struct Batches {
     pub prompt: Batch,
     /// Those that may have to wait for the log.
     pub saved: Batch,
+    /// Those that also wait until they are [released](Outbox::release).
+    pub led: Batch,
     /// The place in the log up to which it was synced when the turn began.
     synced: Lsn,
 }
@@ -33,12 +36,12 @@ impl Batches {
     /// Whether the turn is over.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.prompt.is_full() || self.saved.is_full()
+        self.prompt.is_full() || self.saved.is_full() || self.led.is_full()
     }
 
     /// The numbers of the asks that have been answered.
     pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.prompt.answers.iter().chain(&self.saved.answers).map(|(number, _)| *number)
+        self.prompt.answers.iter().chain(&self.saved.answers).chain(&self.led.answers).map(|(number, _)| *number)
     }
 }
 
@@ -93,6 +96,9 @@ pub struct Outbox {
     disk_wait: Duration,
     prompt: Line,
     saved: Line,
+    led: Line,
+    /// How many of that line's messages have been released.
+    released_count: usize,
     /// The sessions with answers in saved messages, each with how many of those must have left for all of its own to have.
     waiting: HashMap<SessionId, u64, foldhash::fast::FixedState>,
     sent_count: u64,
@@ -124,6 +130,8 @@ impl Outbox {
             disk_wait,
             prompt,
             saved,
+            led: Line::default(),
+            released_count: 0,
             waiting,
             sent_count,
             unsent_bytes,
@@ -147,7 +155,7 @@ impl Outbox {
         let bytes_max = self.message_bytes_max;
         let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max) * 9 / 8;
         let batch = || Batch { expected_bytes, bytes_max, ..Batch::default() };
-        Batches { prompt: batch(), saved: batch(), synced: replica.synced() }
+        Batches { prompt: batch(), saved: batch(), led: batch(), synced: replica.synced() }
     }
 
     /// The batch for a session's reply. One that shows only its keys, as of some place in the log, gives that place.
@@ -155,7 +163,15 @@ impl Outbox {
     /// A session's answers keep their order. Should the link end, a read that is sent again could otherwise show a
     /// later state than the read behind it.
     #[inline]
-    pub fn batch_for<'a>(&mut self, batches: &'a mut Batches, session: SessionId, as_of: Option<Lsn>) -> &'a mut Batch {
+    pub fn batch_for<'a>(
+        &mut self,
+        batches: &'a mut Batches,
+        (session, is_led): (SessionId, bool),
+        as_of: Option<Lsn>,
+    ) -> &'a mut Batch {
+        if is_led {
+            return &mut batches.led;
+        }
         let is_waiting = || self.waiting.get(&session).is_some_and(|count| *count > self.sent_count);
         if as_of.is_some_and(|lsn| lsn <= batches.synced) && !is_waiting() {
             return &mut batches.prompt;
@@ -166,7 +182,9 @@ impl Outbox {
 
     /// Makes messages of a turn's answers.
     pub fn seal(&mut self, batches: Batches, replica: &Replica, table: &Table, reads_ahead: bool, now: Now) {
-        for (mut batch, line) in [(batches.prompt, &mut self.prompt), (batches.saved, &mut self.saved)] {
+        for (mut batch, line) in
+            [(batches.prompt, &mut self.prompt), (batches.saved, &mut self.saved), (batches.led, &mut self.led)]
+        {
             let count = batch.answers.len();
             if count == 0 {
                 continue;
@@ -190,27 +208,44 @@ impl Outbox {
         }
     }
 
+    /// Lets the first message of [`Batches::led`] go that is still withheld.
+    pub fn release(&mut self) {
+        self.released_count += 1;
+        assert!(self.released_count <= self.led.unsent.len(), "only a sealed message is released");
+    }
+
     /// The next message that the log is synced far enough for.
     pub fn pop(&mut self, synced: Lsn) -> Option<Vec<u8>> {
-        let Unsent { message, .. } = self.prompt.unsent.pop_front_if(|next| next.lsn <= synced).or_else(|| {
-            let next = self.saved.unsent.pop_front_if(|next| next.lsn <= synced)?;
-            self.sent_count += 1;
-            if self.saved.unsent.is_empty() || self.waiting.len() > WAITING_SESSIONS_FEW {
-                self.waiting.retain(|_, count| *count > self.sent_count);
-            }
-            Some(next)
-        })?;
+        let Unsent { message, .. } = self
+            .prompt
+            .unsent
+            .pop_front_if(|next| next.lsn <= synced)
+            .or_else(|| {
+                let next = self.saved.unsent.pop_front_if(|next| next.lsn <= synced)?;
+                self.sent_count += 1;
+                if self.saved.unsent.is_empty() || self.waiting.len() > WAITING_SESSIONS_FEW {
+                    self.waiting.retain(|_, count| *count > self.sent_count);
+                }
+                Some(next)
+            })
+            .or_else(|| {
+                let next = self.led.unsent.pop_front_if(|next| self.released_count > 0 && next.lsn <= synced)?;
+                self.released_count -= 1;
+                Some(next)
+            })?;
         self.unsent_bytes -= message.len();
         Some(message)
     }
 
     /// The place in the log that the next message waits for.
     pub fn awaited_lsn(&self) -> Option<Lsn> {
-        self.prompt.unsent.front().or(self.saved.unsent.front()).map(|next| next.lsn)
+        let released = self.led.unsent.front().filter(|_| self.released_count > 0);
+        self.prompt.unsent.front().or(self.saved.unsent.front()).into_iter().chain(released).map(|next| next.lsn).min()
     }
 
     /// The uptime at which a message will have waited too long for the log.
     pub fn overdue_at(&self, synced: Lsn) -> Option<Duration> {
-        self.saved.unsent.iter().find(|unsent| unsent.lsn > synced).map(|unsent| unsent.overdue_at)
+        let unsynced = [&self.saved, &self.led].map(|line| line.unsent.iter().find(|unsent| unsent.lsn > synced));
+        unsynced.into_iter().flatten().map(|unsent| unsent.overdue_at).min()
     }
 }

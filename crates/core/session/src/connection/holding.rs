@@ -10,11 +10,8 @@ use cellmesh_replica::Lsn;
 
 use super::Session;
 use crate::forward::{Job, Outcome, Table};
-use crate::leaders::{Awaited, COPY_TIME, Decision, Uncopied};
+use crate::leaders::{Awaited, COPY_TIME, Decision, LOOK_GAP, Uncopied};
 use crate::work::Stop;
-
-/// Answers wake a held reply. Links that come and go do not, so it also looks this often.
-const LOOK_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Holding {

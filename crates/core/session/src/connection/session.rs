@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Now, Position, probe};
 use cellmesh_forward::Sectors;
 use cellmesh_replica::Lsn;
@@ -354,7 +355,9 @@ impl Session {
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
             let (written_here, made_at, due_at) = (self.written_here, now.uptime, self.due_at(now));
-            let submission = Submission { session, user, protocol, mailbox, jobs, written_here, made_at, due_at };
+            let is_led = self.is_on_cluster_port() && self.service.executor.replica.allows(V8);
+            let submission =
+                Submission { session, user, protocol, is_led, mailbox, jobs, written_here, made_at, due_at };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         if let Some(mailbox) = &self.mailbox {

@@ -8,6 +8,7 @@ mod preload;
 mod readiness;
 mod stock;
 pub(crate) mod waits;
+mod withheld;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use own::OwnHome;
 use preload::Preload;
 use readiness::Readiness;
 use stock::{Fetches, Supply};
+use withheld::Withheld;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
@@ -41,6 +43,9 @@ const CHANGES_MAX: usize = 64;
 
 /// A queue that has taken turns for this long without an end is no mere pause of the cell. One turn counts for less.
 const SPELL_MIN: Duration = Duration::from_millis(250);
+
+/// One of the peer's sessions, and whether it is a cluster client's.
+type Asker = (SessionId, bool);
 
 /// What held requests wait for. A later one calls for more looks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +78,8 @@ pub struct Home {
     /// Each with the number of its ask.
     changes: Vec<(u64, Pending<Reply>)>,
     /// Each with the number of its ask, its session, and the keys that it may show from ahead of a backlog.
-    unconfirmed: Unconfirmed<(u64, SessionId, Vec<Blob>, Ran)>,
+    unconfirmed: Unconfirmed<(u64, Asker, Vec<Blob>, Ran)>,
+    withheld: Withheld,
     /// What the held requests wait for, beyond what wakes them by itself.
     awaited: Awaited,
     /// They get no turn before this. One that waits for memory does a part of its work at each try, and undoing that wakes the home.
@@ -105,6 +111,7 @@ impl Home {
             found: BTreeMap::new(),
             changes: Vec::new(),
             unconfirmed: Unconfirmed::default(),
+            withheld: Withheld::default(),
             awaited: Awaited::Nothing,
             rests_until: Duration::ZERO,
             spell: None,
@@ -218,7 +225,10 @@ impl Home {
         if !self.is_own {
             service.counts.served_for_peers.fetch_add(served_count as u64, Ordering::Relaxed);
         }
+        let unconfirmed_at = self.unconfirmed.due_at(executor, waker, now);
+        self.withheld.add(&batches.led, unconfirmed_at.is_none(), executor, now);
         self.outbox.seal(batches, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
+        let withheld_at = self.withheld.poll(&mut self.outbox, (executor, &self.peer), waker, now);
         let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
         let look_at = match self.awaited {
             Awaited::Nothing => None,
@@ -226,10 +236,7 @@ impl Home {
             Awaited::Moment => Some(now.uptime + service.config.tick),
         };
         let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
-        [more_at, held_at, led_at, overdue_at, self.unconfirmed.due_at(executor, waker, now)]
-            .into_iter()
-            .flatten()
-            .min()
+        [more_at, held_at, led_at, overdue_at, unconfirmed_at, withheld_at].into_iter().flatten().min()
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
@@ -420,6 +427,10 @@ impl Home {
             judged_stock: None,
         };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        let session = (run.session, run.is_led);
+        if run.is_led {
+            self.withheld.note_request(run.work.has_program(), executor);
+        }
         let led = match &run.work {
             Work::Led(step) if is_from_core => {
                 match self.led.admit((step, run), waited, &self.service, (reader, waker), now)? {
@@ -444,7 +455,7 @@ impl Home {
                     _ => {}
                 }
                 let as_of = (!was_fetched && !is_fetched()).then_some(ran.lsn);
-                let batch = self.outbox.batch_for(batches, run.session, as_of.filter(|_| ran.dot.is_none()));
+                let batch = self.outbox.batch_for(batches, session, as_of.filter(|_| ran.dot.is_none()));
                 let batch =
                     add(executor, (batch, run.number), (ran, as_of), |reply, message| reply.write(protocol, message));
                 if as_of.is_some() {
@@ -564,10 +575,10 @@ impl Home {
                 let mut ran = ran?;
                 if let Some(mut decision) = ran.decision.take() {
                     decision.await_stragglers_until(if run.may_wait { Inbox::due_at(asked, run) } else { now.uptime });
-                    self.unconfirmed.push(decision, (run.number, run.session, keys, ran));
+                    self.unconfirmed.push(decision, (run.number, session, keys, ran));
                     return Ok(());
                 }
-                let batch = self.outbox.batch_for(batches, run.session, None);
+                let batch = self.outbox.batch_for(batches, session, None);
                 batch.shows_more = true;
                 batch.has_walked |= !work.scanned().is_empty();
                 add(executor, (batch, run.number), (ran, None), |reply, message| message.extend_from_slice(reply))

@@ -6,6 +6,8 @@ use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, V
 use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
 use cellmesh_map::Stretch;
 
+use crate::connection::ReadMode;
+use crate::leaders::WITH_A_LOST_LEADER;
 use crate::work::{Executor, Stop, Work};
 
 /// What a request has found of its keys.
@@ -24,6 +26,16 @@ pub(super) fn positions(work: &Work) -> Vec<Position> {
     work.keys().iter().map(|key| Position::of(key)).chain(work.scanned().iter().map(|stretch| stretch.start)).collect()
 }
 
+/// What becomes of a cluster client's request whose keys have writes that this home has only had notice of.
+fn check_missing(work: &Work, found: &[Blob], executor: &Executor) -> Option<Readiness> {
+    let (view, is_of_tag) = (executor.view.load(), work.has_program());
+    let positions = work.keys().into_iter().chain(found.iter().cloned()).map(|key| Position::of(&key));
+    let served = positions.filter(|at| view.serves(*at) && work.reads().mode != ReadMode::Local);
+    let spans = served.map(|at| Border::around(if is_of_tag { at.tag_range() } else { at..=at }));
+    let is_in_reach = spans.filter_map(|span| executor.missing_in(&span)).map(|(_, is_in_reach)| is_in_reach).min()?;
+    Some(if is_in_reach { Readiness::Lacks } else { Readiness::Never(WITH_A_LOST_LEADER.to_owned().into()) })
+}
+
 /// The keys that its programs have `found` count as if it had named them.
 #[inline]
 pub(super) fn check(
@@ -34,6 +46,12 @@ pub(super) fn check(
     waker: &Waker,
     now: Now,
 ) -> Readiness {
+    if run.is_led
+        && executor.missing.has_any()
+        && let Some(readiness) = check_missing(&run.work, found, executor)
+    {
+        return readiness;
+    }
     let need = inbox.need(asked.stream).filter(|_| !run.is_free);
     let reads = || {
         let mut reads = run.work.reads();

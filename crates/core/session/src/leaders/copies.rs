@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
-use cellmesh_crdt::{CellId, Dot, Position, Vector, overlap};
+use cellmesh_crdt::{Border, CellId, Dot, Position, Vector, overlap};
 use cellmesh_map::{Range, Stretch};
 use cellmesh_replica::Serial;
 use parking_lot::Mutex;
@@ -19,6 +19,8 @@ use crate::work::Executor;
 
 /// If no home has a write by then, they are given notice of it.
 pub(crate) const COPY_TIME: Duration = Duration::from_millis(400);
+/// Answers wake a held reply. Links that come and go do not, so it also looks this often.
+pub(crate) const LOOK_GAP: Duration = Duration::from_millis(20);
 
 /// This cell's writes at a key, up to one.
 pub(crate) struct Uncopied {
@@ -175,11 +177,63 @@ impl Executor {
             }
         }
         self.replica.allows(V8).then_some(())?;
+        Some(self.await_notice(write, place.1, range, homes))
+    }
+
+    /// What the answer to a request that this `leader` has forwarded waits for. No takeover follows this cell's death, which would
+    /// gather carbons and notices: the leader just turns to another home. So sync must bring the write, or every home have notice of it.
+    pub fn awaited_for_leader(
+        &self,
+        write: &mut Uncopied,
+        leader: &CellId,
+        is_late: bool,
+        waker: &Waker,
+    ) -> Option<Awaited> {
+        let (view, position) = (self.view.load(), write.position);
+        let range = view.map.as_ref()?.range_at(position);
+        let others = Vec::from_iter(range.active_homes().filter(|it| **it != self.cell && !self.leaders.is_dark(it)));
+        // A leader that forwards may be far from able to confirm anything.
+        others.iter().any(|home| *home != leader).then_some(())?;
+        let homes = BTreeSet::from_iter(others.iter().copied().filter(|home| view.linked.contains(*home)).cloned());
+        let (span, last, synced) =
+            (Border::around(position..=position), self.replica.dot_of(write.serial), self.replica.synced());
+        // The last write of a hash slot may lie in another range.
+        let (known, lsn) = self.replica.latest(&span);
+        let dot = Vector::from_iter([last]).meet(&known.least(&span)).dots().next()?;
+        self.replica.wake_when_confirmed(waker);
+        if self.is_confirmed((position, dot), range, &homes) {
+            if range.stretch.encloses(hash_slot_of(position)) {
+                self.replica.forget_last_write(position, write.serial);
+            }
+            return None;
+        }
+        // A home that was not told, since it had no link, or whose link has been replaced, is told anew.
+        let notice = write.notice.as_ref().filter(|(told, _)| others.iter().all(|home| told.contains(*home)));
+        match notice.map(|(_, answers)| answers.have_reached_all(others.iter().copied())) {
+            Some(Some(true)) => return None,
+            Some(None) => return Some(Awaited::Notice),
+            _ if homes.len() < others.len() => {}
+            _ if self.is_behind(range, &homes) => return Some(self.await_notice(write, dot, range, homes)),
+            _ if is_late => {
+                self.leaders.copies.late.lock().insert(range.stretch.start, (position, dot));
+                return Some(self.await_notice(write, dot, range, homes));
+            }
+            _ => {}
+        }
+        // A hurry reaches only what is synced.
+        if lsn > synced {
+            self.replica.wake_when_synced(lsn, waker);
+        }
+        homes.iter().for_each(|home| self.host.hurry_to(home));
+        Some(Awaited::Sync)
+    }
+
+    fn await_notice(&self, write: &mut Uncopied, last: Dot, range: &Range, homes: BTreeSet<CellId>) -> Awaited {
         let shown = if write.is_of_tag { write.position.tag_range() } else { write.position..=write.position };
         let (start, end) = (range.stretch.start.max(*shown.start()), range.stretch.end.min(*shown.end()));
-        let answers = self.give_notice(Stretch { start, end }, place.1, &homes);
+        let answers = self.give_notice(Stretch { start, end }, last, &homes);
         write.notice = Some((homes, answers));
-        Some(Awaited::Notice)
+        Awaited::Notice
     }
 
     fn is_behind(&self, range: &Range, homes: &BTreeSet<CellId>) -> bool {

@@ -87,6 +87,7 @@ impl Line {
             session,
             user: Arc::new(NoUser),
             protocol: Protocol::default(),
+            is_led: false,
             mailbox,
             jobs,
             written_here: Default::default(),

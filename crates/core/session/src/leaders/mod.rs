@@ -31,7 +31,7 @@ use cellmesh_map::{Cell, Map};
 use cellmesh_mesh::Fleet;
 use cellmesh_replica::Replica;
 use copies::Copies;
-pub(crate) use copies::{Awaited, COPY_TIME, Uncopied};
+pub(crate) use copies::{Awaited, COPY_TIME, LOOK_GAP, Uncopied};
 use deciding::Deciding;
 pub(crate) use deciding::{
     Decision, Doubt, Motion, Pledged, Returns, Rounds, Stake, Unconfirmed, WHOLE_KEY, is_unconfirmed,

@@ -37,6 +37,12 @@ impl Answers {
         let is_taken = homes.iter().any(|home| answers.get(home) == Some(&true));
         (is_taken || homes.iter().all(|home| answers.contains_key(home))).then_some(is_taken)
     }
+
+    /// Whether all of them have, unless one is still to answer.
+    pub fn have_reached_all<'a>(&self, mut homes: impl Iterator<Item = &'a CellId>) -> Option<bool> {
+        let answers = self.0.lock();
+        homes.try_fold(true, |all, home| Some(all & answers.get(home)?))
+    }
 }
 
 impl Executor {

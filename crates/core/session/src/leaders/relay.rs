@@ -115,6 +115,7 @@ impl Errand {
             session,
             user: Arc::new(NoUser),
             protocol: Protocol::default(),
+            is_led: false,
             mailbox: mailbox.clone(),
             jobs: jobs.into_iter().enumerate().map(|(index, job)| (Ticket::Task(0, index), job, true)).collect(),
             written_here: Default::default(),
