@@ -2,7 +2,7 @@
 //!
 //! A request stays with its route's server, so that a calm cell uses few links, unless another home is clearly quicker. It is
 //! *pinned* to a home where its session has a request under way on its keys. A write is also pinned by any other write of the cell to
-//! its keys, so that two connections get different replies to `INCR` unless that home falls quiet. One that enqueues an element follows its
+//! its keys, so that two connections get different replies to `INCR` unless that home turns slow or quiet. One that enqueues an element follows its
 //! session's writes to the whole tag, since a pop must show those.
 //!
 //! This runs under the router's one lock, and most of all in trouble. So a request weighs at most two homes, unless it has been late.
@@ -90,9 +90,9 @@ impl Route {
             .find_map(|at| sides.of(*at))
             .or_else(of_cell)
             .or_else(|| sides.of_causes(job).next()?);
-        // A moment of silence frees no key.
+        // A moment of silence frees no key. A slow home does, since it would always have a busy key's last write.
         let pin = pin
-            .filter(|peer| *peer == server || (self.may_ask(*peer, peers) && peers.standing(*peer) <= Standing::Slow));
+            .filter(|peer| *peer == server || (self.may_ask(*peer, peers) && peers.standing(*peer) == Standing::Sound));
         let is_prompt =
             |peer: &PeerIndex| peers[*peer].link.iter().any(|it| it.pace.expected(job.is_write, now) <= LATE);
         let leader = leader.filter(|it| !request.has_come_back && self.is_fit(*it, peers) && is_prompt(it));
@@ -182,7 +182,9 @@ impl Route {
     fn pace_of<W>(&self, peer: PeerIndex, is_write: bool, peers: &Destinations<W>, now: Duration) -> Duration {
         planted::count_chore(Chore::Weighing);
         let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
-        let expected = link.pace.expected(is_write, now).max(link.facts.round_trip);
+        // A slow disk answers most reads at once, so only its cell's own word shows it.
+        let told = if link.health.is_slow { link.health.lag } else { Duration::ZERO };
+        let expected = link.pace.expected(is_write, now).max(link.facts.round_trip).max(told);
         if self.server == Some(peer) { expected } else { expected * FACTOR + MARGIN }
     }
 

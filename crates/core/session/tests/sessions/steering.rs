@@ -242,3 +242,15 @@ fn an_element_waits_for_no_write_that_its_part_of_a_split_tag_never_gets() {
     world.pass(STEP * 10);
     assert_eq!(world.take(client), "1");
 }
+
+#[test]
+fn no_write_is_steered_to_a_home_that_says_that_it_is_slower_still() {
+    let (mut world, [depot, server, other]) = settle();
+    world[other].service.announce_lag(Duration::from_millis(1500));
+    world.pass(STEP * 4);
+    world.hold_answers(server, depot, LATE / 2);
+    let client = world.connect(depot);
+    world.send(client, "GET {t}old");
+    world.pass(LATE / 4);
+    assert_eq!([world.run_at(depot, "INCR {t}new"), world.run_at(other, "GET {t}new")], ["1", "nil"]);
+}
