@@ -444,6 +444,27 @@ fn a_deletion_takes_no_parked_id() {
 }
 
 #[test]
+fn an_id_that_has_gone_back_to_its_queue_still_waits_for_its_job_at_a_ship() {
+    let mut world = World::meshed(2);
+    let homes @ [leader, _] = homes_in_order(&world, "{own}");
+    let asker = core_besides(homes);
+    world.hold(FIELD, TaskKind::Receive, true);
+    world.run_at(leader, "MULTI; HSET {own}job state queued; RPUSH {own}queue {own}job; EXEC");
+    assert_eq!(world.run_at(asker, "LLEN {own}queue"), "1");
+    world.hold_answers(leader, asker, MOMENT * 20);
+    let worker = world.connect(asker);
+    world.send(worker, "BLPOP {own}queue 0");
+    world.pass(MOMENT * 10);
+    assert_eq!(world.run_at(leader, "MESH READS LOCAL; LLEN {own}queue"), "OK; 0");
+    world.hang_up(worker);
+    world.pass(Duration::from_secs(12));
+    assert_eq!(world.run_at(FIELD, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+    world.cut(FIELD, &CORES);
+    world.pass(Duration::from_secs(15));
+    assert_eq!(world.run_at(FIELD, "LPOP {own}queue; EXISTS {own}job"), "nil; 0", "the job of a popped id is missing");
+}
+
+#[test]
 fn an_id_that_has_gone_back_to_its_queue_has_its_job_though_its_ship_goes_dark() {
     let mut world = world_with_a_queue_ahead_of_its_job();
     let homes @ [leader, _] = homes_in_order(&world, "{own}");
