@@ -30,3 +30,18 @@ A join now ends with an empty write-back. Its sweep waits until no older snapsho
 | --- | --- |
 | A start synced each file in turn: 31 of those 35 s. | Beyond 2,000 files it syncs their file system once. Below that it does not, since that would wait for other programs' files too. |
 | Looking for garbage took a hundredth of the time, once the tables of pointers were large, even if values were only added. | A thousandth while nothing is deleted. |
+
+## An old store
+
+One with 200,000 files, a quick build, cold caches and a crowded machine. One run each.
+
+| after | blob files | the next start | memory | 100 requests a second |
+| --- | --- | --- | --- | --- |
+| the upgrade | 200,000 | 7.6 to 10 s | 273 MiB | |
+| one minute | 104,000 | 20 and 28 s | 215 MiB | 42 to 45% of a core, as the joining goes on |
+| 170 s | 86 | 3.6 s | 193 MiB | 10% |
+
+The aim was a start under 5 s and 5% of a core after one minute, and it is missed. The joining took half a core, so it seems to wait for cold reads, one file at a time. Reading ahead was not tried.
+The slow start in mid-joining was not traced: it may be the sync of a shared file system, or the deletion of leftover files. Nor was the 10%, of which RocksDB's flushing thread took over half.
+
+The first run on such a store joined only 5,000 files in a minute. It had asked `/proc` for the disk's size, by way of the pinned folder's parent, and so made files of 256 KiB.

@@ -41,3 +41,21 @@ A single change still goes at once, so that an operator sees it everywhere. A sh
 
 Each change sent the signed table whole: 31 to 55 kB with 300 users. A ship now gets the entries after the revision that it has named, joins them into its own table, and checks the signature on the result.
 If the digest differs, as after a lost history, it asks for the whole. One new password takes 2.4 kB with one user or 300, and adding those took 0.7 MB in place of 6.3.
+
+## A year, and what still wears
+
+`scripts/bench_age.py`, on four depots and two ships: 52 restarts of each, 208 moves and 312 users. Each figure is the aged cluster's processor time over a new one's, from medians of three turns on a crowded machine.
+
+| jobs | the voters' log has | a request | a hold and its release | a return |
+| --- | --- | --- | --- | --- |
+| 104 | the whole table in each edit of the settings | 1.14 | 1.62 | 1.15 |
+| 104 | a stamp of it | 1.02 | 1.31 | 1.32 |
+| 1,040 | the whole table | 2.11 | 2.04 | 2.27 |
+
+The voters rewrite their log at each append, so those tables were paid for again in each of the next 128 changes.
+
+**We had guessed that the map was all.** But a ship's last dot stays in the homes' knowledge of each tag that it wrote, and nowhere beside it. So every such tag remains a stretch of its own, with or without a border in the map.
+A profile of the aged cluster is led by walks over those: `Own::sample`, frames and raises for each stretch, and the knowledge in each write-back.
+
+The stretches would coalesce if that actor's entry were raised over the whole joined range. That is true only where it has no unseen write up to there, and a wrong raise makes a later write from an old disk look removed.
+A keeper could prove it for a cell that has left by a handover, has never lost a disk, and is not awaited. It is not built: it needs trials against restores, couriers and vouchers first.
