@@ -65,7 +65,19 @@ A depot that waited for it served no peer, so others steered away and filled the
 - A busy counter of a tag with ten homes was steered to one that lagged by up to a second, and waited there.
 
 Now a request weighs two homes, a late one is judged a few times in all, and a mark for each link passes over the sightings that it has. Steering needs a threefold gain and 25 ms.
-That doubles the p99 of `limp`, which is the price of steering seldom. A test counts the weighings. **Count the work under a lock before trusting a small cluster.**
+That doubles the p99 of `limp`, which is the price of steering seldom.
+
+**The second version collapsed too.** A route remembered its marks for six links, and that tag has ten homes. So each request compared up to 1,024 sightings anew, and single calls took seconds.
+With a higher limit alone it did not collapse, but was no better than no steering, on hosts that lost much time. The third version has no such limit, compares four sightings for a request, and judges 32 late ones for a link and tick.
+It also lets steering hold up a session only after a rest. On hosts that lost little time it held the full peak: none refused in the calm, with a p50 of 21 ms and a p99 of 132 to 325, and about 0.1% in the moves and the merge.
+Each is one run, and the hosts differed, so the rest's own gain is not known. The router took 9% of the samples. **Count the work under a lock before trusting a small cluster.**
+
+The rest had a cost of its own. Sessions that could not wait kept a busy key at a depot with a slow disk for good, and the p99 was 1.6 to 2.2 s. A home that calls itself slow now pins no key, which gives 41 ms.
+
+### False overload
+
+The fault suite got `OVERLOAD` with no load. A request that had spent its time on a silent home was refused so for 100 ms in the next one's queue, and took all behind it along. It now gets `BEHIND`, alone.
+And twelve connections that waited for a leader's handover or a fetch made a crowd. Twelve whose pipelines stand behind a few forwarded requests still can, since slow scripts at a busy home look the same.
 
 ## Figures
 
@@ -75,12 +87,35 @@ That doubles the p99 of `limp`, which is the price of steering seldom. A test co
 | --- | --- | --- | --- | --- |
 | half a processor | no steering | none | 757 ms | 26% |
 | | for twofold and 10 ms | none | 29 ms | 70% |
-| | for threefold and 25 ms | none | 56 ms | 79% |
+| | for threefold and 25 ms | none | 56 ms | 80% |
 | a fifth | no steering | 0.125% | 1,800 ms | 42% |
 | | for twofold and 10 ms | none | 48 ms | 79% |
-| | for threefold and 25 ms | none | 58 ms | 57% |
+| | for threefold and 25 ms | none | 69 ms | 61% |
 
-FIGURES
+Nine real depots on four processors of a busy machine, at 4,000 requests a second, of which one limps at a time. Each entry is one run, at the sound depots. The aim is under 0.01% failed and a p99 of 100 ms. No answer was wrong.
+
+| its links | no steering | for twofold and 10 ms | as it is, but for the pins at slow homes | as it is |
+| --- | --- | --- | --- | --- |
+| 300 ms late each way | none failed, 605 ms | none, 27 ms | **none, 117 ms** | none, 32 ms |
+| 15 kB a second | 0.82%, 3,138 ms | from none and 82 ms to **0.19%** and **1,866 ms**, in four runs | **0.013%**, 53 ms | none, 32 ms |
+
+The first guess at the misses on narrow links was that floors passed through the narrow home. The trace showed something else. The machine's one disk held up all homes for 200 to 700 ms at a time.
+The narrow one then looked best, got a burst, and needed seconds even to send it back. With the data in memory the p99 was 8 ms. Nothing prevents that yet: it would take a limit on what a home that was late may have outstanding.
+
+**It does not help against sudden pauses.** With three of nine depots stopped for 60% of the time, in spells of up to 0.5 s, the p99 at the others was 719 ms in two runs, against 555 and 605 without steering.
+Some write is always caught, and replies leave in order. [Letting a session's requests pass one that waits](alternatives/parked-requests.patch) gave 784 ms, and was left out.
+
+**It costs the forwarding cell** about a fifth more user time, and a third or more with deep pipelines. Four depots, and `redis-benchmark` through the one that is no home, on 100,000 keys of one tag, two runs each in turn:
+
+| load | no steering: µs a request | with floors | thousands a second | with floors |
+| --- | --- | --- | --- | --- |
+| `INCR`, 32 pipelines of 16 | 3.9, 4.4 | 5.4, 5.1 | 70, 63 | 65, 63 |
+| `GET`, the same | 2.3, 2.4 | 3.9, 2.9 | 207, 209 | 163, 188 |
+| `INCR`, 4 pipelines of 1,000 | 2.8, 3.1 | 6.0, 4.7 | 165, 144 | 123, 116 |
+| `GET`, no pipeline | 8.1, 9.2 | 8.6, 8.4 | 44, 40 | 40, 52 |
+
+Those are of the first version that sorted floors only on demand, discounted its own floods and boxed its requests. The three were not timed apart, and later runs were too noisy to show a change.
+What is left is three tables that each request enters and leaves, and a sighting that is built from all that its link knows, where the last report would do.
 
 ## What stays, and why
 
