@@ -37,6 +37,8 @@ The map joins two ranges only if each replica is active in both, since the same 
 A ship got a diff for nearly every step of another ship's job. Changes that touch no slot, home, setting, pin, core cell or range of its own now wait half as long as such changes have kept coming, up to 8 s.
 A single change still goes at once, so that an operator sees it everywhere. A ship with neighbours passes the map on, and waits for none.
 
+**Open, from reading the code.** A write that is made under the old borders just before a join does not raise the whole joined range. The fleet's `unsent_writes` and `lost_writes` may then overlook it until that cell's next write or raise, 60 s later at most.
+
 ## Users
 
 Each change sent the signed table whole: 31 to 55 kB with 300 users. A ship now gets the entries after the revision that it has named, joins them into its own table, and checks the signature on the result.
