@@ -9,7 +9,39 @@ That depends on all 240 ships and all 40 depots, so it takes 61 machines. Each l
 They are virtual AMD EPYCs with 8 processors, 2 ms apart. 40 depots have one each, and 240 ships share 20. Each host also makes and checks its cells' load, and carries its network in a tunnel, which together take about two processors.
 All builds are releases with frame pointers, 16 code units and no profile. Every run is at the full peak, and was made once.
 
-FULLSIZE
+## The full size
+
+Commit `7710ff91`, with 2 billion keys, 1.5 million requests a second and backlogs of ten minutes. Hosts withheld 1 to 2% on average, and at times half from one depot.
+Nothing collapsed, and all 60 merges ended. None of 744 million checked reads was wrong. 14.4 million of 1,480 million requests were refused, none of them forbidden.
+
+**The run failed, since its final check of every key did not end.** That check reads cold keys from 40 hosts at once, and one host's batch got `OVERLOAD` for 60 s. That host then stopped, and the others with it.
+We started the audit of the stored keys afterwards, and gave the machines back just before it would have reported.
+
+A merge's limit is its *floor*: the last value of each changed item, compressed by zstd, over its link's rate in the busier direction. Light merges are bound by their round trips instead.
+
+| phase | limit | half had ended | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| 24 heavy merges, 14 Mbit/s | 34.1 s | 39.3 s | 51.6 s | 59.2 s | A fault: all of the last one's region took over 50 s, and one of its homes was the depot that froze. Two more in another region were not traced. |
+| 18 long merges, 2 Mbit/s | 628.5 s | 684.3 s | 738.8 s | 749.9 s | Not traced. A depot that lost half of its time dropped 28 links at about 610 s. |
+| 18 light merges, 50 Mbit/s | 0.1 s | 2.5 s | 2.9 s | 3.5 s | no tail |
+| storing the keys, with the build before | 480 s, if all hosts kept the median's pace | 478 s | 526 s | 629 s | Not traced. Catching up took until 786 s. |
+| moving 440 copies in the dark | | | | 166 s | Only the whole was timed. |
+| serving after the restart of all | | 27.4 s | 27.6 s | 29.1 s | no tail |
+
+So **the whole return took 1.19 times its floor,** and the median long merge 1.09. 45 of 60 ended within 1.1 × floor + 5 s.
+The ships' time went to sending: the median heavy link was full for 93% of its merge, and the median long one for 98%.
+
+Each row below is the mean of the 40 depots' hosts. Their requests spent two thirds of their time waiting for another depot, a third in a queue, and about 1% running or on the disk.
+
+| load | p50, ms | p99 | the median depot's p99 | refused | the host computed | its cell's processors | its threads waiting for one | its disk was busy | it sent, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 81 | 755 | 328 | 0.13% | 70% | 3.7 | 2.7 | 23% | 39 |
+| dark, while the copies move | 139 | 1,748 | 602 | 0.64% | 74% | 4.1 | 3.0 | 23% | 39 |
+| the merge's first minute, with the failure | 506 | 3,363 | 3,213 | 4.8% | 76% | 4.3 | 3.7 | 21% | 40 |
+| the rest of it | 161 | 1,987 | 1,004 | 0.77% | 74% | 4.0 | 2.3 | 20% | 39 |
+
+**The depots were busy,** so each needs less to do. A request costs 125 µs in the calm, against a roofline of 15. The slowest depot of each load computed no more than the others, but about 4 of its threads waited for a processor.
+The whole data add 0.7 processors to each depot. In the merge, compaction took 12% of a host's samples and cold reads about 10%, against 2% and 2% in the calm with a hundredth of the keys.
 
 ## With a hundredth of the keys
 
@@ -46,6 +78,7 @@ The hosts differed more than the builds. *Limping* means that a quarter of the d
 | before `2bc58e3f`, twice, once with `--threads 8` | sound | none; p50 20 to 23 ms, and 16 to 17 with 8 | | only the calm |
 | the same | those same ones | none | 0.19% | passed: see above |
 | `704f52a9` | those same ones | none | 4.6% | Stopped after that minute. Heavy merges took 29 to 38 s, so no longer than the new build's. |
+| `7710ff91`, at the full size | those same ones | 0, 0.3 and 0% | 4.8% | see above |
 
 So **cheap resets and sound hosts ended the collapse.** This build's changes together refuse a 24th as much in the merge, and halve the median depot's p99 there. They were not run apart at this size.
 **On limping hosts no build has held the peak,** and the last build has not been run on any.
@@ -59,6 +92,8 @@ So **cheap resets and sound hosts ended the collapse.** This build's changes tog
 
 ## What stands in the way
 
+These figures are with a hundredth of the keys. The whole data add compaction and cold reads to each.
+
 | aim | now | what the measurements point at |
 | --- | --- | --- |
 | long merges within 1.1 × floor + 5 s | 1.13 × floor | The link is full. We suspect the shared tag's windows: one every 3 s, where the floor counts each run once. By the fleet's rates that is a tenth of a 2 Mbit/s line. Let a link with a long backlog give them a fixed share. |
@@ -67,3 +102,5 @@ So **cheap resets and sound hosts ended the collapse.** This build's changes tog
 | no refusal in moves | 0.04% | All came in 10 s. The slowest depot had a p99 of 2.2 s, and was the slowest in the calm too. |
 
 The router's lock is held for about 0.45 s a second at the peak, so twice the peak through ordinary ports needs more than one router.
+
+The storm's final check must read fewer keys at once from cold stores, or no run at the full size will end. The runs took 650 processor hours.

@@ -45,11 +45,15 @@ fn change(map: &Map, (kind, first, second): (u8, u64, u64)) -> Change {
 }
 
 proptest! {
-    #![proptest_config(config(200))]
+    #![proptest_config(config(400))]
 
     #[test]
-    fn diffs_lead_to_the_latest_map(steps in prop::collection::vec((0u8..24, any::<u64>(), any::<u64>()), 1..40)) {
-        let mut maps = vec![formed(2, (0..4).map(core).chain([ship()])).finished()];
+    fn diffs_lead_to_the_latest_map(
+        steps in prop::collection::vec((0u8..24, any::<u64>(), any::<u64>()), 1..40),
+        is_finished: bool,
+    ) {
+        let first = formed(2, (0..4).map(core).chain([ship()]));
+        let mut maps = vec![if is_finished { first.finished() } else { first }];
         for step in steps {
             let mut map = maps[maps.len() - 1].clone();
             map.apply(&change(&map, step)).ok();
