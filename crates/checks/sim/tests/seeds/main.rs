@@ -246,6 +246,24 @@ fn a_depot_that_was_admitted_just_before_a_restore_joins() {
     }
 }
 
+/// seeds-10: as above, but a cut keeps the two depots apart from the admission until just before the restore.
+#[test]
+#[should_panic(expected = "core-0 is still Joining")]
+fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
+    let script = "seed 52002846 cores 2 fields 0 copies 1 keys 6 members 1: ask 0 0 4; ask 1 0 4; ask 2 0 4; ask 3 0 4; \
+                  wait 3000; wipe 0; wait 6000; wipe 2; wait 6000; add 0; wipe 0; wait 4074; retire 0; wait 5582; \
+                  backup 1; admit 0; cut 430 27 12; wait 5609; drain 1; wait 4922; add 34 43 4; wait 3539; \
+                  heal 472 2 26; wait 835; restore 5";
+    run(&script.parse().unwrap(), false).unwrap();
+}
+
+/// seeds-10: its links carry one item for each round trip, and the replicas agree after 69 s.
+#[test]
+#[should_panic(expected = "no convergence: the replicas know different things")]
+fn the_replicas_agree_within_a_minute_in_seed_52003691() {
+    run(&Script::from_seed(52_003_691), false).unwrap();
+}
+
 /// Its links carry one item for each round trip, which no real cell's do. See `journal/bugs/seeds-6-moves-that-never-end.md`.
 #[test]
 #[should_panic(expected = "no convergence: the replicas know different things")]
