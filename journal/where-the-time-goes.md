@@ -21,10 +21,10 @@ A merge's limit is its *floor*: the last value of each changed item, compressed 
 
 | phase | limit | half had ended | 90% | the last | why the last was last |
 | --- | --- | --- | --- | --- | --- |
-| 24 heavy merges, 14 Mbit/s | 34.1 s | 39.3 s | 51.6 s | 59.2 s | A fault: all of the last one's region took over 50 s, and one of its homes was the depot that froze. Two more in another region were not traced. |
+| 24 heavy merges, 14 Mbit/s | 34.1 s | 39.3 s | 51.6 s | 59.2 s | A fault: all of the last one's region took over 50 s, and one of its homes was the depot that froze. Three more were not traced. |
 | 18 long merges, 2 Mbit/s | 628.5 s | 684.3 s | 738.8 s | 749.9 s | Not traced. A depot that lost half of its time dropped 28 links at about 610 s. |
 | 18 light merges, 50 Mbit/s | 0.1 s | 2.5 s | 2.9 s | 3.5 s | no tail |
-| storing the keys, with the build before | 480 s, if all hosts kept the median's pace | 478 s | 526 s | 629 s | Not traced. Catching up took until 786 s. |
+| storing the keys, with the build before | | 478 s | 526 s | 629 s | Not traced. Catching up took until 786 s. |
 | moving 440 copies in the dark | | | | 166 s | Only the whole was timed. |
 | serving after the restart of all | | 27.4 s | 27.6 s | 29.1 s | no tail |
 

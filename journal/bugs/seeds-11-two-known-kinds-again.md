@@ -1,4 +1,4 @@
-# seeds-10: two seeds that do not converge, both of known kinds
+# seeds-11: two seeds that do not converge, both of known kinds
 
 **Found by** fresh seeds from 52000000, on `084a8b4a`. Neither shows a lost write or a wrong value. No check was changed.
 
