@@ -246,7 +246,7 @@ fn a_depot_that_was_admitted_just_before_a_restore_joins() {
     }
 }
 
-/// seeds-10: as above, but a cut keeps the two depots apart from the admission until just before the restore.
+/// seeds-11: as above, but a cut keeps the two depots apart from the admission until just before the restore.
 #[test]
 #[should_panic(expected = "core-0 is still Joining")]
 fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
@@ -257,7 +257,7 @@ fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
     run(&script.parse().unwrap(), false).unwrap();
 }
 
-/// seeds-10: its links carry one item for each round trip, and the replicas agree after 69 s.
+/// seeds-11: its links carry one item for each round trip, and the replicas agree after 69 s.
 #[test]
 #[should_panic(expected = "no convergence: the replicas know different things")]
 fn the_replicas_agree_within_a_minute_in_seed_52003691() {
