@@ -90,3 +90,10 @@ fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_b
                   isolate 2; delete 2; add 2 1; wait 50; backup 2; heal 2; wait 300; wipe 2; wait 1000; restore 2";
     run_sessions(&script.parse().unwrap(), false).unwrap();
 }
+
+/// A known bug: see `journal/bugs/seeds-12-a-pop-passes-its-pipelines-deletion.md`.
+#[test]
+#[should_panic(expected = "a session misses its own removal")]
+fn a_pop_gives_no_member_that_its_pipeline_has_deleted() {
+    run_sessions(&Script::from_seed(52_009_276), false).unwrap();
+}
