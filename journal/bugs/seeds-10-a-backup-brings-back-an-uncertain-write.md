@@ -1,6 +1,6 @@
 # seeds-10: a backup of a replaced disk brings back an `UNCERTAIN` write
 
-**Open.** Found by the second play of seed 52005954 on 084a8b4a.
+**Open.** Found by the second play of seed 52005954 on 084a8b4a. Seed 52012057 looks alike, and was not traced.
 
 **How it showed.**
 
