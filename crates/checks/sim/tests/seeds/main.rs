@@ -320,10 +320,3 @@ fn no_unsent_reply_is_judged_and_no_stray_frame_is_made_of_a_fill() {
         run(&script.parse().unwrap(), false).unwrap_or_else(|failure| panic!("{script}: {failure}"));
     }
 }
-
-/// A known bug: see `journal/remembered-views.md`.
-#[test]
-#[should_panic(expected = "a remembered view is what a new one would be")]
-fn a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves() {
-    run(&Script::from_seed(52_013_080), false).unwrap();
-}

@@ -97,3 +97,10 @@ fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_b
 fn a_pop_gives_no_member_that_its_pipeline_has_deleted() {
     run_sessions(&Script::from_seed(52_009_276), false).unwrap();
 }
+
+/// A known bug: see `journal/remembered-views.md`.
+#[test]
+#[should_panic(expected = "a remembered view is what a new one would be")]
+fn a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves() {
+    run_sessions(&Script::from_seed(52_013_080), false).unwrap();
+}
