@@ -8,3 +8,10 @@
 | `long-backlog` | `HeldKeysAreServed` | Five requests at the returning field cell got `BEHIND`, on `{stock}`, which it holds. Two were additions. |
 
 It has no test but that run.
+
+## With three copies, for a minute
+
+`forwarding::pools_outlive_a_home_and_nothing_runs_that_was_not_answered` in `cells` failed once on the same cell code, on an idle machine. One of five depots was cut off by a black hole, and a minute later some connection at another had still not had twenty increments in a row answered.
+Its link had stalled after 0.8 s and ended after 4 s, as usual. The test does not print the refusals. It passed in two earlier runs of all tests, and in 30 runs by itself, so it is not marked.
+
+This is probably the first row's cause, and probably came with floors: neither had been seen before them. Suspect a floor or a pin of the lost home that outlives the loss. That is a guess.
