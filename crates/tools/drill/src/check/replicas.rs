@@ -6,7 +6,7 @@ use std::mem::take;
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cellmesh_harness::{Client, Findings};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
@@ -22,6 +22,10 @@ use crate::oracle::{Moment, Reader};
 const WORKERS_PER_THREAD: usize = 4;
 const WORKERS_MAX: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A worker's batches grow while they take under half of this, and shrink when they take longer. Many hosts read from the same
+/// cold disks, and would otherwise keep them so overloaded that no batch ends.
+const BATCH_TIME: Duration = Duration::from_millis(500);
+const FIRST_BATCH_KEYS: usize = 8;
 
 type Connections = BTreeMap<u16, Client>;
 /// What each replica shows of a key, by the cell's name.
@@ -35,6 +39,15 @@ pub struct Checked {
     pub exact_items: usize,
     pub wrong: Findings,
     wrong_keys: Vec<Key>,
+}
+
+/// The keys of the batch after one that took so long, or failed.
+fn next_batch_size(size: usize, took: Option<Duration>) -> usize {
+    match took {
+        Some(took) if took < BATCH_TIME / 2 => (size * 2).min(BATCH_KEYS),
+        Some(took) if took < BATCH_TIME => size,
+        _ => size.div_ceil(2),
+    }
 }
 
 impl Checker {
@@ -106,15 +119,20 @@ impl Checker {
         Ok(total)
     }
 
-    async fn check_share(&self, keys: &[Key]) -> Result<Checked> {
+    async fn check_share(&self, mut keys: &[Key]) -> Result<Checked> {
         let (kept, mut checked) = (Mutex::new(Connections::new()), Checked::default());
-        for batch in keys.chunks(BATCH_KEYS) {
+        let size = Mutex::new(FIRST_BATCH_KEYS);
+        while !keys.is_empty() {
             // A cell closes connections when a link between homes breaks. An attempt that fails drops them all.
             let attempt = || async {
-                let mut connections = take(&mut *kept.lock());
-                self.read_everywhere(&mut connections, batch).await.inspect(|_| *kept.lock() = connections)
+                let (mut connections, count) = (take(&mut *kept.lock()), keys.len().min(*size.lock()));
+                let start = Instant::now();
+                let shown = self.read_everywhere(&mut connections, &keys[..count]).await;
+                *size.lock() = next_batch_size(count, shown.is_ok().then(|| start.elapsed()));
+                shown.inspect(|_| *kept.lock() = connections).map(|shown| (count, shown))
             };
-            let by_key = self.cells.cluster.wait_for("the replicas to answer", attempt).await?;
+            let (count, by_key) = self.cells.cluster.wait_for("the replicas to answer", attempt).await?;
+            keys = &keys[count..];
             by_key.into_iter().for_each(|(key, replicas)| self.judge(key, replicas, &mut checked));
         }
         Ok(checked)
@@ -130,6 +148,10 @@ impl Checker {
             let (keys, name) = (by_cell.get(cell)?, self.cells.name(*cell));
             Some(async move {
                 let contents = read_keys(client, keys).await?;
+                let mut faults = contents.iter().filter_map(|shown| shown.as_ref().err());
+                if let Some(fault) = faults.find(|fault| fault.root_cause().to_string().contains("OVERLOAD")) {
+                    bail!("at {name}: {fault:#}");
+                }
                 anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
             })
         });
