@@ -104,3 +104,8 @@ These figures are with a hundredth of the keys. The whole data add compaction an
 The router's lock is held for about 0.45 s a second at the peak, so twice the peak through ordinary ports needs more than one router.
 
 The storm's final check must read fewer keys at once from cold stores, or no run at the full size will end. The runs took 650 processor hours.
+
+## The next question: who stalls?
+
+A pipeline's replies leave in order, and its keys lie at all 40 depots. So its p99 is set by stalls that each depot has for a 4,000th of the time, which no profile shows.
+Are those in the command loops, the log, held requests or the network? That needs the real number of links and ships, so it takes the 61 machines again, with a build that records every slow round, commit and answer.
