@@ -66,3 +66,24 @@ Clients now have a reserve of their own, a quarter of the limit.
 A fault run with only changes of the map refused 61 writes. A debugging build that printed each request held for 2 s found a hold that had lasted all that time.
 The ceiling falls whatever the link carries, and a link can stay above it on writes that no hold reaches. So after a second of holds, all of a cell's links
 let go for 50 ms. That leaves writers a twentieth of the time, and a home that is slower than that falls further behind.
+
+## One limping depot stopped the fleet
+
+At the full peak on 61 machines, one depot's host withheld 60% of its time. The calm refused nothing for a while, then 1% in bursts, and after 70 s a third for good.
+We had blamed steering, the router's lock and the scheduler in turn. A build that counted held requests at each home showed the cause: for seconds at a time, most of the 40 depots held
+30,000 to 150,000 tries of writes a second, on thousands of keys, and all at the same times. One depot shares slots with about half of the others. Each of those saw its link outrun, and held *all* its writers. Every pipeline has a key at one of them.
+
+Holding is no cure there. Clients that keep a schedule send the same writes later, so the hold lasts until requests are refused.
+
+| option | verdict |
+| --- | --- |
+| Hold only the lagging slots' writers | Replies leave in order, so every pipeline would still wait. On paper. |
+| Hold if some range has no timely second copy | With nine of 40 limping, nearly every depot has such a range. On paper. |
+| Wait for a home that takes at least three quarters of the load | A load on a schedule would be held for good. On paper. |
+| **Hold only if late links carry over twice as much of the cell's own writes as timely ones** | Chosen. |
+
+A write that a second home has in time needs no hold. So the request that a relay sent to the homes behind it is gone.
+A home that is left behind counts as slow, and the other two sync directly. Doing so at a lag of 1 s, or also while writers are held, was worse: the way round looks like a backlog, which disarms the throttle.
+
+That is also why two homes that both run for a tenth of the time hold no writer for long. They lacked 63% of the writes after 20 s before this change, and 53 to 61% after it.
+A writer whose only busy link goes to a limping first home is still held.

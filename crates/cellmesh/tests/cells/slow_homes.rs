@@ -1,4 +1,4 @@
-//! Clients that write faster than a home can merge.
+//! Clients that write faster than the only other home can merge.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +16,7 @@ const WRITES_PER_ROUND: usize = 1000;
 #[tokio::test(flavor = "multi_thread")]
 async fn writers_are_slowed_to_the_rate_of_a_home_that_is_short_of_processor_time() -> Result<()> {
     let serve_arguments = vec!["--threads=2".to_owned(), "--memory=256MiB".to_owned()];
-    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(3, 0) }).await?;
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(2, 0) }).await?;
     cluster.change_map("core-1", "MESH BALANCE OFF").await?;
     let (rounds, is_done) = (AtomicUsize::new(0), AtomicBool::new(false));
     let key = |round: usize, index: usize| format!("order:{round}:{index}");

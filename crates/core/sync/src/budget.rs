@@ -11,7 +11,7 @@ use cellmesh_replica::{Lsn, Source};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
-use crate::send::{Crowds, Passing, Respite};
+use crate::send::{Crowds, Deliveries, Passing, Respite};
 use crate::{Background, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
@@ -22,8 +22,7 @@ pub struct Budget {
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
-    /// The links to other homes that writers outrun.
-    outruns: Mutex<Vec<Outrun>>,
+    deliveries: Mutex<Deliveries>,
     respite: Mutex<Respite>,
     /// When a lot was last stowed or merged, and the links that pass such on.
     lot_at: Mutex<Option<Duration>>,
@@ -38,14 +37,6 @@ pub struct Budget {
     /// The repairs that the driver has yet to hear of, and the number of all.
     repairs: Mutex<Vec<Repair>>,
     repair_count: AtomicUsize,
-}
-
-/// Writers outrun a link to another home.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Outrun {
-    pub since: Duration,
-    /// The weight that the link carries in a second.
-    pub rate: u64,
 }
 
 impl Budget {
@@ -63,7 +54,7 @@ impl Budget {
             spool: Arc::new(spool),
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
-            outruns: Mutex::default(),
+            deliveries: Mutex::default(),
             respite: Mutex::default(),
             lot_at: Mutex::default(),
             passing: Mutex::default(),
@@ -74,11 +65,6 @@ impl Budget {
             repairs: Mutex::default(),
             repair_count: AtomicUsize::new(0),
         })
-    }
-
-    /// The link that writers have outrun for longest.
-    pub(crate) fn outrun(&self) -> Option<Outrun> {
-        self.outruns.lock().iter().min().copied()
     }
 
     /// The repairs that the link to this peer has made since the last call.
@@ -102,7 +88,6 @@ pub(crate) struct Share {
     budget: Arc<Budget>,
     busy: bool,
     pressing: Option<i64>,
-    outrun: Option<Outrun>,
     passing: Option<Passing>,
     is_lagging: bool,
     live_source: Option<Source>,
@@ -115,7 +100,7 @@ impl Share {
     }
 
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false, pressing: None, outrun: None, passing: None, is_lagging: false, live_source: None }
+        Self { budget, busy: false, pressing: None, passing: None, is_lagging: false, live_source: None }
     }
 
     /// Only halves with a backlog divide the budget.
@@ -145,8 +130,8 @@ impl Share {
         replace_entry(&self.budget.pressing, &mut self.pressing, priority);
     }
 
-    pub fn set_outrun(&mut self, outrun: Option<Outrun>) {
-        replace_entry(&self.budget.outruns, &mut self.outrun, outrun);
+    pub fn deliveries(&self) -> MutexGuard<'_, Deliveries> {
+        self.budget.deliveries.lock()
     }
 
     pub fn note_lot(&self, now: Duration) {
@@ -240,7 +225,6 @@ impl Drop for Share {
     fn drop(&mut self) {
         self.set_busy(false);
         self.set_pressing(None);
-        self.set_outrun(None);
         self.set_passing(None);
         self.set_lagging(false);
         self.set_live_source(None);

@@ -99,6 +99,8 @@ pub(crate) struct FarEnd {
     pub confirmed_bytes: u64,
     /// What keeps it busy, and what it was last told of this end.
     pub load: crate::wire::Load,
+    /// It merges too slowly, so other homes should not rely on it to pass writes on.
+    pub is_left_behind: bool,
     pub told_load: crate::wire::Load,
     pub incoming: Backlog,
     pub outgoing: Backlog,

@@ -55,7 +55,7 @@ impl Gauge {
         let patience = if now < self.heavy_until { BUSY_SLOW_AFTER } else { SLOW_AFTER };
         let is_busy = now < self.busy_until;
         let has_backlog = peer.outgoing.milliseconds > BACKLOG_MS_MAX && !is_busy;
-        let mut flow = if has_backlog { Flow::Slow } else { Flow::Sound };
+        let mut flow = if has_backlog || peer.is_left_behind { Flow::Slow } else { Flow::Sound };
         if let Some(&(_, oldest)) = self.sent.front() {
             // A peer that is busy merging would be no quicker over another link, for as long as it confirms anything.
             let silent_since = oldest.max(self.confirmed.1);

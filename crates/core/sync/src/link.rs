@@ -9,7 +9,7 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
 use cellmesh_replica::{Feed, Lsn, ReceiptFloor, Replica, Source, Taker, VoucherChecker};
 use parking_lot::Mutex;
 
-use crate::budget::{Outrun, Share};
+use crate::budget::Share;
 use crate::far_end::FarEnd;
 use crate::flow::{Flow, Gauge};
 use crate::receipts::{self, Page, ReceiptSender, Refill};
@@ -388,8 +388,7 @@ impl LinkSync {
                 peer.has_new_transactions = true;
                 return Ok(None);
             }
-            ToSender::HoldWriters(time, rate) if self.config.is_in_core => send::Event::HoldWriters(time, rate),
-            ToSender::HoldWriters(..) => return Err(Malformed("only a core cell may hold another's writers")),
+            ToSender::HoldWriters(..) => return Ok(None),
             ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
             ToSender::Ack { batches, credit_bytes, staged } => {
                 peer.handle_ack(batches, credit_bytes, &span_set(staged.clone()))?;
@@ -549,7 +548,6 @@ impl LinkSync {
         inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
         let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);
         drop(inbox);
-        let has_batch = events.iter().any(|event| matches!(event, receive::Event::Batch(_)));
         let mut step = receiver.poll(events, replica, now);
         let had = is_first.then(|| replica.receipts_ahead_from(self.source)).filter(|had| had.stretch_count() > 0);
         if let (Ok(step), Some(had)) = (&mut step, had) {
@@ -558,22 +556,18 @@ impl LinkSync {
         }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
         if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core) {
-            self.tell_of_load(has_batch, now.uptime, step);
+            self.tell_of_load(now.uptime, step);
         }
         self.note_copies(replica);
         step
     }
 
     /// Tells another home what its throttle needs to know.
-    fn tell_of_load(&self, has_batch: bool, now: Duration, step: &mut Step) {
+    fn tell_of_load(&self, now: Duration, step: &mut Step) {
         let has_batches_waiting = step.again.is_some_and(|again| again <= now + self.config.retry);
         let load = wire::Load { has_batches_waiting, merges_backlog: self.budget.merges_backlog(now) };
         if std::mem::replace(&mut self.peer.lock().told_load, load) != load {
             step.send(SyncLane::Control, &Message::ToSender(ToSender::Load(load)));
-        }
-        // The longer holding this cell's own writers has not been enough, the longer the peer holds its own.
-        if let Some(Outrun { since, rate }) = self.budget.outrun().filter(|_| has_batch) {
-            step.send(SyncLane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since), rate)));
         }
     }
 

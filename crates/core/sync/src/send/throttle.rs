@@ -1,4 +1,4 @@
-//! Slows a home's writers to the rate at which it and another home can pass their writes on.
+//! Slows a home's writers to the rate at which the other homes take their writes.
 //!
 //! Without it a tail that falls out of history is swept, which is slower still, and the lag grows for as long as the
 //! load lasts. Nothing is slowed unless processors or disks are the limit: the link has room, and the peer keeps
@@ -8,7 +8,8 @@
 //! 2. If the lag still grows while neither end merges or sweeps any backlog, writers are held. That is only at the cells
 //!    that write much of what the link carries.
 //!
-//! A home passes on what some others write. So while its link is outrun, it asks them to hold theirs too.
+//! A hold stops all of a cell's writers, and with them every pipeline that has a key there. So neither step is taken for a home
+//! that lags while most of what the cell writes reaches others in time. That home limps, and is left behind as over a slow link.
 
 use std::time::Duration;
 
@@ -16,12 +17,15 @@ use cellmesh_crdt::probe;
 use cellmesh_replica::{Replica, WriteHold};
 
 use super::traffic::{Taken, Traffic};
-use crate::budget::{Outrun, Share};
+use crate::budget::Share;
 use crate::wire::{Cargo, Message, ToReceiver};
 use crate::{Step, SyncLane};
 
 /// The lag that is allowed to stand. A write may meet it on two links.
 const LAG_MAX: Duration = Duration::from_secs(3);
+/// A link with less is in time.
+const LAG_IN_TIME: Duration = Duration::from_secs(1);
+const _: () = assert!(LAG_IN_TIME.as_millis() < LAG_MAX.as_millis());
 /// A peer that confirms nothing for this long may be paused or hung, and is no longer waited for.
 const PROGRESS_GAP_MAX: Duration = Duration::from_secs(1);
 /// Rates and shares are averaged over about this long.
@@ -64,10 +68,19 @@ pub(super) struct Throttle {
     traffic: Traffic,
     /// What the peer was last told.
     cargo: Cargo,
-    outrun: Option<Outrun>,
     hold: Option<WriteHold>,
-    /// Until when the peer has asked for one.
-    asked_until: Option<Duration>,
+    is_left_behind: bool,
+}
+
+/// How far a link is behind, from the least to the most.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Lag {
+    InTime,
+    Late,
+    /// Processing has made it longer than [`LAG_MAX`].
+    TooLong,
+    /// Writers have, and would have to wait now for it to shrink. The link carries this much weight in a second.
+    Outrun(f64),
 }
 
 /// A time in which something always waits.
@@ -95,16 +108,13 @@ impl Throttle {
     }
 
     pub fn let_go(&mut self, share: &mut Share) {
-        (self.hold, self.asked_until, self.outrun) = Default::default();
-        share.set_outrun(None);
+        self.hold = None;
         share.set_lagging(false);
     }
 
-    /// The peer asks for a hold, for a link of its own that carries this much weight in a second.
-    pub fn handle_request(&mut self, time: Duration, rate: u64, now: Duration) {
-        if !self.is_bystander(rate) {
-            self.asked_until = Some(now + time.min(PROGRESS_GAP_MAX));
-        }
+    /// Whether the peer lags and is not waited for. Other homes should then not rely on it to pass writes on.
+    pub fn is_left_behind(&self) -> bool {
+        self.is_left_behind
     }
 
     /// Whether much of what the link carries is not new writes.
@@ -112,34 +122,32 @@ impl Throttle {
         self.cargo.has_backlog
     }
 
-    fn is_bystander(&self, link_rate: u64) -> bool {
-        self.traffic.own_rate() <= link_rate as f64 * BYSTANDER_SHARE_MAX
-    }
-
     /// Holds backlogs and writers or lets them go, until the next call.
     pub fn review(&mut self, mut facts: Facts, share: &mut Share, replica: &Replica, now: Duration, step: &mut Step) {
-        self.asked_until.take_if(|until| *until <= now);
-        self.asked_until.inspect(|until| step.again_at(*until));
+        let own_weight = facts.taken.own;
         self.traffic.advance(std::mem::take(&mut facts.taken), |source| share.is_live(source), facts.is_sweeping, now);
         let is_level = !facts.has_backlog && !facts.is_full;
         let has_backlog = !is_level && (self.traffic.sweeps_backlog() || self.traffic.live_share() < LIVE_SHARE_ALONE);
         let has_rival = has_backlog || facts.peer_merges_backlog || share.merges_backlog(now);
-        let (is_lagging, outrun_rate) = if is_level {
+        let lag = if is_level {
             (self.is_armed, self.spell) = (true, None);
-            (false, None)
+            Lag::InTime
         } else {
             self.judge(&facts, has_rival, replica, now, step)
         };
 
-        let cargo =
-            Cargo { has_backlog, is_lagging: is_lagging && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST };
+        let is_mostly_late = share.deliveries().add(own_weight, lag == Lag::InTime, now);
+        self.is_left_behind = !has_backlog && !is_mostly_late && lag >= Lag::TooLong;
+        let cargo = Cargo {
+            has_backlog,
+            is_lagging: lag >= Lag::TooLong && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST,
+        };
         if std::mem::replace(&mut self.cargo, cargo) != cargo {
             step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Cargo(cargo)));
         }
-        share.set_lagging(cargo.is_lagging);
-        self.outrun = outrun_rate.map(|rate| Outrun { since: self.outrun.map_or(now, |outrun| outrun.since), rate });
-        share.set_outrun(self.outrun);
-        let wants_hold = self.asked_until.is_some() || outrun_rate.is_some_and(|rate| !self.is_bystander(rate));
+        share.set_lagging(cargo.is_lagging && is_mostly_late);
+        let wants_hold =
+            is_mostly_late && matches!(lag, Lag::Outrun(rate) if self.traffic.own_rate() > rate * BYSTANDER_SHARE_MAX);
         let (may_hold, until) = share.respite().advance(replica.holds_writes(), wants_hold, now);
         if wants_hold {
             step.again_at(until);
@@ -152,16 +160,8 @@ impl Throttle {
         }
     }
 
-    /// Whether processing has made the lag too long, and the link's weight a second if writers are to wait for it now.
     /// Writers have a rival while the link carries a backlog, or either end merges one.
-    fn judge(
-        &mut self,
-        facts: &Facts,
-        has_rival: bool,
-        replica: &Replica,
-        now: Duration,
-        step: &mut Step,
-    ) -> (bool, Option<u64>) {
+    fn judge(&mut self, facts: &Facts, has_rival: bool, replica: &Replica, now: Duration, step: &mut Step) -> Lag {
         let spell = self.spell.get_or_insert_with(|| Spell::new(facts, now));
         let repaid_weight = spell.advance(facts, now) * REPAID_SHARE;
         let [seconds, link_seconds, confirmed_weight] = spell.recent;
@@ -175,21 +175,27 @@ impl Throttle {
         spell.is_proven = is_processing_bound && is_live && (spell.is_proven || has_lost_ground);
         self.is_armed = spell.is_proven || (self.is_armed && may_blame);
         let lag_weight = |record_weight: f64| facts.queued_weight as f64 + unread_records as f64 * record_weight;
-        let is_too_long = |record_weight| {
+        let is_over = |limit: Duration, record_weight| {
             // A rate is known only once the spell has lasted.
             let is_known = seconds >= MEMORY.as_secs_f64() / 2.0;
-            let is_late = is_known && lag_weight(record_weight) * seconds > confirmed_weight * LAG_MAX.as_secs_f64();
+            let is_late = is_known && lag_weight(record_weight) * seconds > confirmed_weight * limit.as_secs_f64();
             is_late || (facts.is_full && unread_records > (history.end - history.start) / 2)
         };
         let record_weight = spell.ceiling.map_or(self.traffic.record_weight(), |(_, record_weight)| record_weight);
-        let is_lagging = is_processing_bound && is_too_long(record_weight);
+        let is_lagging = is_processing_bound && is_over(LAG_MAX, record_weight);
         let ceiling = spell.ceiling.map_or(lag_weight(record_weight), |(ceiling, _)| ceiling - repaid_weight);
         spell.ceiling = (self.is_armed && is_lagging).then_some((ceiling, record_weight));
         if is_lagging {
             step.again_at(spell.progressed_at + PROGRESS_GAP_MAX);
         }
-        let is_outrun = spell.ceiling.is_some() && lag_weight(record_weight) >= ceiling;
-        (is_lagging, is_outrun.then(|| (confirmed_weight / seconds.max(f64::EPSILON)) as u64))
+        match spell.ceiling {
+            Some(_) if lag_weight(record_weight) >= ceiling => {
+                Lag::Outrun(confirmed_weight / seconds.max(f64::EPSILON))
+            }
+            _ if is_lagging => Lag::TooLong,
+            _ if is_over(LAG_IN_TIME, record_weight) => Lag::Late,
+            _ => Lag::InTime,
+        }
     }
 }
 

@@ -12,7 +12,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Taken {
     pub record_count: u64,
-    own: usize,
+    pub own: usize,
     passed_on: BTreeMap<Source, usize>,
     swept: usize,
     /// Whether it has left a chunk for a later sweep.
@@ -29,6 +29,29 @@ impl Taken {
             Origin::Frame { source, .. } => *self.passed_on.entry(*source).or_default() += weight,
             Origin::Local | Origin::Drop | Origin::Retraction | Origin::Ingested => self.own += weight,
         }
+    }
+}
+
+/// What a cell's own clients have lately written, over all its links to other homes.
+#[derive(Default)]
+pub(crate) struct Deliveries {
+    seen_at: Duration,
+    in_time: f64,
+    late: f64,
+}
+
+impl Deliveries {
+    /// One of two links that carry the same writes must not count as most.
+    const LATE_PER_TIMELY: f64 = 2.0;
+
+    /// Counts what a link has taken. Returns whether late links carry most of all that, or there is none.
+    pub fn add(&mut self, weight: usize, is_in_time: bool, now: Duration) -> bool {
+        // Links are polled on several threads.
+        let passed = now.saturating_sub(self.seen_at);
+        let kept = (-passed.div_duration_f64(super::MEMORY)).exp();
+        *self = Self { seen_at: self.seen_at + passed, in_time: self.in_time * kept, late: self.late * kept };
+        *if is_in_time { &mut self.in_time } else { &mut self.late } += weight as f64;
+        self.late + 1.0 > self.in_time * Self::LATE_PER_TIMELY
     }
 }
 

@@ -268,8 +268,7 @@ pub(crate) enum ToSender {
     },
     /// What keeps me busy has changed. Only core cells tell each other.
     Load(Load),
-    /// A home that I pass your writes on to is behind, so hold your writers for this long, unless they write little of
-    /// the weight that it takes in a second.
+    /// Only 0.7.0 sends it, and it is ignored.
     HoldWriters(std::time::Duration, u64),
     /// I need more to find the removals of this chunk.
     Need(FrameId, Need),
