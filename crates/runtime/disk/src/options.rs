@@ -25,6 +25,9 @@ const SMALL_FILES_DUE: i32 = 10;
 /// A flush is large if it has a row for each so many bytes of a memtable, or may have made garbage of this part of the store.
 const LARGE_FLUSH_BYTES_PER_ROW: usize = 256;
 const LARGE_FLUSH_SHARE: u64 = 20;
+/// A run of deletions is long if it has one for each so many bytes of a memtable, and at least this many.
+const MEMTABLE_BYTES_PER_DELETION: usize = 2 * KIB;
+const DELETIONS_IN_A_RUN_MIN: usize = 8192;
 /// With this many, backlogs wait for the store. RocksDB slows all batches at the second.
 pub(crate) const UNSORTED_FILES_MAX: i32 = 18;
 const UNSORTED_FILES_SLOWING: i32 = 48;
@@ -187,8 +190,15 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_by
     options.set_level_zero_file_num_compaction_trigger(LARGE_FILES_DUE);
     options.set_level_zero_slowdown_writes_trigger(UNSORTED_FILES_SLOWING);
     options.set_level_zero_stop_writes_trigger(UNSORTED_FILES_SLOWING + 16);
-    // Files that are mostly removals are compacted soon, so that their space comes back.
-    options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
+    if table == Table::Items {
+        // A long run of deletions slows each scan over it, so its file is compacted soon. That rewrites all of the first level,
+        // so the run must be longer than the journals make them. Space comes back by [sweeps](crate::reclaim).
+        let run = (memtable_bytes / MEMTABLE_BYTES_PER_DELETION).max(DELETIONS_IN_A_RUN_MIN);
+        options.add_compact_on_deletion_collector_factory(2 * run, run, 0.0);
+    } else {
+        // Files that are mostly deletions are compacted soon, so that their space comes back.
+        options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
+    }
     // A write to a new key, or under a new token, first asks whether it exists.
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(if table == Table::Payloads { 0.002 } else { 0.02 });

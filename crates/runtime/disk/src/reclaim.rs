@@ -5,12 +5,15 @@
 //! there. It moves payloads only out of its oldest files, which may have no garbage. So the store has *sweeps*: each
 //! compacts all those tables, and empties the oldest files while there is too much garbage in any. Between sweeps, small files
 //! are [joined](crate::joining).
+//!
+//! The items' tables are swept once their deletions may hide as much garbage. RocksDB would go by each file's share of deletions,
+//! and rewrite a whole level for a flush of a hundred rows.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::{Replica, StorageError, Store, Table};
-use rocksdb::{BottommostLevelCompaction, CompactOptions};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile};
 
 use crate::blob_files::BlobFile;
 use crate::joining::Joiner;
@@ -32,9 +35,11 @@ const TIME_SHARE_WITHOUT_DELETIONS: u32 = 1000;
 const TABLE_BYTES_PER_JOINED_FILE: u64 = 256 << 10;
 /// Nor does one begin so soon after a backlog or a fill has brought a table. It would copy them all while more come.
 const INGESTION_REST: Duration = Duration::from_secs(3);
-/// How many files of tables one step compacts, of payloads and of items.
-const PAYLOAD_TABLES_PER_STEP: usize = 16;
-const ITEM_TABLES_PER_STEP: usize = 1;
+/// How many files of tables one step compacts. It is one of the items' on a disk with little room.
+const TABLES_PER_STEP: usize = 16;
+/// What a deleted item is taken to hide, since a larger payload lies apart. Less garbage than the second is left alone.
+const ITEM_BYTES_MAX: u64 = 1 << 10;
+const ITEM_GARBAGE_BYTES_MIN: u64 = 64 << 10;
 
 pub(crate) struct Reclaimer {
     folder: PathBuf,
@@ -66,10 +71,15 @@ fn is_ingesting(store: &RocksStore) -> bool {
     store.ingested_at.lock().is_some_and(|at| at.elapsed() < INGESTION_REST)
 }
 
+fn tables(store: &RocksStore, table: Table) -> Result<impl Iterator<Item = LiveFile>, StorageError> {
+    let files = store.database().live_files().map_err(storage_error)?.into_iter();
+    Ok(files.filter(move |file| file.column_family_name == table_name(table)))
+}
+
 impl Reclaimer {
     /// For the store in this folder. Nothing tells what its last run had left to do.
     pub fn new(folder: &Path) -> Self {
-        let unknown = Written { bytes: 0, rows: 1, deletions: 1 };
+        let unknown = Written { bytes: 0, rows: 1, deletions: u32::MAX.into() };
         Self {
             folder: folder.to_owned(),
             sweep: None,
@@ -145,8 +155,19 @@ impl Reclaimer {
             return Ok(Some(Sweep { last_emptied, is_thorough, ..sweep(Table::Payloads) }));
         }
         // RocksDB compacts the items as they grow, which they do not on a full disk.
-        let are_items_due = is_short && self.items.deletions > 0;
+        let are_items_due = (is_short && self.items.deletions > 0) || self.may_deletions_hide_much(store)?;
         Ok(are_items_due.then(|| self.items = Written::default()).map(|()| sweep(Table::Items)))
+    }
+
+    /// Those that the last sweep could not drop do not count, and nor do those that compactions have dropped since.
+    fn may_deletions_hide_much(&mut self, store: &RocksStore) -> Result<bool, StorageError> {
+        let table_bytes = store.property(Table::Items, "rocksdb.live-sst-files-size");
+        let deletions_max = (table_bytes / 100 * GARBAGE_PERCENT_MAX).max(ITEM_GARBAGE_BYTES_MIN) / ITEM_BYTES_MAX;
+        if self.items.deletions > deletions_max {
+            let left = tables(store, Table::Items)?.map(|file| file.num_deletions).sum();
+            self.items.deletions = self.items.deletions.min(left);
+        }
+        Ok(self.items.deletions > deletions_max)
     }
 
     /// The last of the oldest blob files that together have about the wanted size, and surely fit the room.
@@ -163,13 +184,12 @@ impl Reclaimer {
 
     /// Returns whether the sweep goes on.
     fn compact_next(&self, sweep: &mut Sweep, store: &RocksStore) -> Result<bool, StorageError> {
-        let (database, is_of_items) = (store.database(), sweep.table == Table::Items);
-        let files = database.live_files().map_err(storage_error)?.into_iter();
-        let files = files.filter(|file| file.column_family_name == table_name(sweep.table));
+        let (database, files) = (store.database(), tables(store, sweep.table)?);
         let mut ends = Vec::from_iter(files.filter_map(|file| Some((file.end_key.clone()?, holds_payloads(&file)))));
         ends.retain(|(end, _)| *end >= sweep.from);
         ends.sort_unstable();
-        let count = if is_of_items { ITEM_TABLES_PER_STEP } else { PAYLOAD_TABLES_PER_STEP };
+        let is_tight = sweep.table == Table::Items && is_short_of_room(&self.folder, store.upkeep_bytes());
+        let count = if is_tight { 1 } else { TABLES_PER_STEP };
         // A table that was ingested is as large as a blob file.
         let count = ends.iter().position(|(_, is_large)| *is_large).map_or(count, |index| count.min(index + 1));
         let Some((last, _)) = ends[..count.min(ends.len())].last() else { return Ok(false) };

@@ -133,6 +133,22 @@ fn small_values_that_are_saved_again_and_again_leave_little_garbage() {
 }
 
 #[test]
+fn a_few_deletions_rewrite_no_table_and_many_give_their_space_back() {
+    let mut store = Store::new();
+    (0..4).for_each(|part| store.set((part..20_000).step_by(4), 800));
+    while store.disk.keep_spares() {}
+    let tables = files(&store.folder.path().join("store")).into_iter();
+    let large = tables.max_by_key(|file| file.metadata().map(|it| it.len()).ok()).expect("there are tables");
+    for round in 0..40 {
+        store.set((round..20_000).step_by(40), 0);
+        while store.disk.keep_spares() {}
+        assert!(round > 2 || large.exists(), "a flush of 500 deletions rewrote the table");
+    }
+    store.check_size();
+    store.check_values();
+}
+
+#[test]
 fn a_trickle_of_values_leaves_few_files_and_the_large_ones_in_peace() {
     let mut store = Store::new();
     store.set(1000..2000, 4 * VALUE_BYTES);
