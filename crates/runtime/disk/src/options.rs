@@ -64,7 +64,7 @@ impl StoreConfig {
         (self.memory_bytes / 5).clamp(MIB, 128 * MIB)
     }
 
-    /// The size of the first level of items while payloads fill the memtables, and while items do.
+    /// The size of the first level of items while flushes have few of them, and while they fill the memtables.
     ///
     /// Every few flushes rewrite that whole level, so it should be about as large as what they add to it.
     fn first_level_bytes(&self) -> [u64; 2] {
@@ -81,12 +81,17 @@ impl StoreConfig {
         blob_file_bytes(folder).min(self.memtable_bytes() as u64)
     }
 
-    /// What suits flushes like this one, in a store of this size.
-    pub(crate) fn first_level(&self, items: Written, payloads: Written, stored_bytes: u64) -> FirstLevel {
+    /// The one that a store is opened with. Most runs end with it, and another would move data.
+    pub(crate) fn opening_first_level(&self) -> FirstLevel {
+        FirstLevel { bytes: self.first_level_bytes()[0], files_due: SMALL_FILES_DUE }
+    }
+
+    /// What suits a flush of these items, after recent ones of up to so many bytes, in a store of this size.
+    pub(crate) fn first_level(&self, items: Written, recent_bytes: u64, stored_bytes: u64) -> FirstLevel {
         let is_large = items.rows as usize >= self.memtable_bytes() / LARGE_FLUSH_BYTES_PER_ROW
             || items.bytes >= stored_bytes / LARGE_FLUSH_SHARE;
         FirstLevel {
-            bytes: self.first_level_bytes()[usize::from(payloads.bytes <= 4 * items.bytes)],
+            bytes: self.first_level_bytes()[usize::from(recent_bytes >= self.memtable_bytes() as u64 / 2)],
             files_due: if is_large { LARGE_FILES_DUE } else { SMALL_FILES_DUE },
         }
     }
@@ -191,6 +196,9 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table, blob_file_by
     options.set_level_zero_slowdown_writes_trigger(UNSORTED_FILES_SLOWING);
     options.set_level_zero_stop_writes_trigger(UNSORTED_FILES_SLOWING + 16);
     if table == Table::Items {
+        let FirstLevel { bytes, files_due } = config.opening_first_level();
+        options.set_max_bytes_for_level_base(bytes);
+        options.set_level_zero_file_num_compaction_trigger(files_due);
         // A long run of deletions slows each scan over it, so its file is compacted soon. That rewrites all of the first level,
         // so the run must be longer than the journals make them. Space comes back by [sweeps](crate::reclaim).
         let run = (memtable_bytes / MEMTABLE_BYTES_PER_DELETION).max(DELETIONS_IN_A_RUN_MIN);
