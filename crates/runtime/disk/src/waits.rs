@@ -3,81 +3,115 @@
 //! RocksDB cannot say whether the page cache has a block, so every read that its own cache misses must then be handed
 //! over, at the price of two thread switches.
 
+use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 /// A read that takes less holds its thread no longer than a large command does.
 const SLOW_READ_US: u64 = 100;
-const LOOK_GAP_US: u64 = 10_000;
 const BOUND_US_MAX: u64 = 2_000_000;
+/// A look at what a thread has read takes tens of microseconds.
+const HARM_US_PER_LOOK: u64 = 5000;
+
+thread_local! {
+    /// For how long this thread's reads since its last look would make the store count as bound by the disk.
+    static HARM_US: Cell<u64> = const { Cell::new(0) };
+    static READ_BYTES: Cell<u64> = const { Cell::new(0) };
+}
 
 pub(crate) struct Waits {
     started: Instant,
-    /// For how long the reads since the last look make the store count as bound by the disk.
-    slow_us: AtomicU64,
-    next_look_us: AtomicU64,
-    read_bytes: AtomicU64,
     bound_until_us: AtomicU64,
 }
 
 /// How much the process has read from disks, as opposed to the page cache.
 pub(crate) fn read_bytes() -> u64 {
-    let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    read_bytes_in("/proc/self/io")
+}
+
+fn read_bytes_in(path: &str) -> u64 {
+    let counts = std::fs::read_to_string(path).unwrap_or_default();
     counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0)
+}
+
+/// Whether this thread has read from a disk since it last asked.
+fn has_thread_read() -> bool {
+    let bytes = read_bytes_in("/proc/thread-self/io");
+    READ_BYTES.replace(bytes) < bytes
 }
 
 impl Waits {
     pub fn new() -> Self {
-        let (slow_us, next_look_us, read_bytes, bound_until_us) = Default::default();
-        Self { started: Instant::now(), slow_us, next_look_us, read_bytes, bound_until_us }
+        Self { started: Instant::now(), bound_until_us: 0.into() }
     }
 
     pub fn time<R>(&self, read: impl FnOnce() -> R) -> R {
         let (started, result) = (Instant::now(), read());
-        self.count(started.elapsed().as_micros() as u64);
+        let took_us = started.elapsed().as_micros() as u64;
+        // The harm grows with the square: a longer wait holds up more requests, and each for longer.
+        if took_us >= SLOW_READ_US {
+            HARM_US.set(HARM_US.get() + took_us.min(BOUND_US_MAX).pow(2) / SLOW_READ_US);
+            if HARM_US.get() >= HARM_US_PER_LOOK {
+                self.count(self.now_us(), HARM_US.take(), has_thread_read);
+            }
+        }
         result
     }
 
-    /// The harm grows with the square: a longer wait holds up more requests, and each for longer.
-    fn count(&self, took_us: u64) {
-        if took_us >= SLOW_READ_US {
-            self.slow_us.fetch_add(took_us.min(BOUND_US_MAX).pow(2) / SLOW_READ_US, Relaxed);
+    /// A read is also slow when its thread loses the processor, and more threads would only make that worse. So harm counts
+    /// only if that thread went to the disk. Some other thread of a large store nearly always has.
+    fn count(&self, now_us: u64, harm_us: u64, has_read: impl FnOnce() -> bool) {
+        if !self.is_bound_at(now_us + BOUND_US_MAX / 2) && has_read() {
+            let extend = |until_us: u64| Some((until_us.max(now_us) + harm_us).min(now_us + BOUND_US_MAX));
+            _ = self.bound_until_us.fetch_update(Relaxed, Relaxed, extend);
         }
     }
 
     pub fn is_disk_bound(&self) -> bool {
-        self.is_bound_at(self.started.elapsed().as_micros() as u64, read_bytes)
+        self.is_bound_at(self.now_us())
     }
 
-    fn is_bound_at(&self, now_us: u64, read_bytes: impl FnOnce() -> u64) -> bool {
-        if now_us >= self.next_look_us.load(Relaxed) {
-            self.next_look_us.store(now_us + LOOK_GAP_US, Relaxed);
-            let slow_us = self.slow_us.swap(0, Relaxed);
-            let bytes = if slow_us > 0 { read_bytes() } else { 0 };
-            // A read is also slow when its thread loses the processor, and more threads would only make that worse.
-            if self.read_bytes.fetch_max(bytes, Relaxed) < bytes {
-                let until_us = self.bound_until_us.load(Relaxed).max(now_us) + slow_us;
-                self.bound_until_us.store(until_us.min(now_us + BOUND_US_MAX), Relaxed);
-            }
-        }
-        now_us < self.bound_until_us.load(Relaxed)
+    fn is_bound_at(&self, at_us: u64) -> bool {
+        at_us < self.bound_until_us.load(Relaxed)
+    }
+
+    fn now_us(&self) -> u64 {
+        self.started.elapsed().as_micros() as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use rustix::fs::{Advice, fadvise};
+
     use super::*;
 
     #[test]
     fn only_slow_reads_from_the_disk_count_and_only_for_a_while() {
         let waits = Waits::new();
-        let look = |ms: u64, took_us, read_bytes| {
-            waits.count(took_us);
-            waits.is_bound_at(ms * 1000, || read_bytes)
-        };
-        assert_eq!([look(0, 5000, 0), look(10, 99, 4096), look(20, 5000, 8192)], [false, false, true]);
-        assert_eq!([look(260, 0, 8192), look(280, 0, 8192)], [true, false]);
-        assert_eq!([look(300, 9_000_000, 9000), look(2400, 0, 9000)], [true, false]);
+        let read = |ms: u64, harm_us, has_read| waits.count(ms * 1000, harm_us, || has_read);
+        let bound_at = |times: [u64; 2]| times.map(|ms| waits.is_bound_at(ms * 1000));
+        read(0, 250_000, false);
+        assert_eq!(bound_at([0, 10]), [false, false]);
+        read(20, 250_000, true);
+        assert_eq!(bound_at([260, 280]), [true, false]);
+        read(300, 9_000_000, true);
+        assert_eq!(bound_at([2200, 2400]), [true, false]);
+    }
+
+    #[test]
+    fn a_read_that_lost_its_processor_does_not_count_though_another_thread_went_to_the_disk() {
+        let (waits, mut file) = (Waits::new(), tempfile::NamedTempFile::new().unwrap());
+        file.write_all(&[1; 1 << 16]).and_then(|()| file.as_file().sync_all()).unwrap();
+        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        std::thread::spawn(move || std::fs::read(file).unwrap()).join().unwrap();
+        // The code of this test may have come from the disk.
+        has_thread_read();
+        waits.time(|| std::thread::sleep(Duration::from_millis(20)));
+        assert!(!waits.is_disk_bound());
     }
 }
