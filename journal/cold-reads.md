@@ -23,7 +23,7 @@ fails one of the two. The command then runs whether or not its key stayed, so no
 
 ## When to hand over
 
-This took three tries, since a block in the page cache is read in 10 µs and a hand-over costs about 50.
+This took four tries, since a block in the page cache is read in 10 µs and a hand-over costs about 50.
 
 1. Whenever the process had read from a disk in the last two seconds. The file system reads its own bitmaps while a cell
    only writes, so that was always. Each new key was also looked up twice.
@@ -32,6 +32,8 @@ This took three tries, since a block in the page cache is read in 10 µs and a h
    took 0.3 of a core and the p99 was 3.0 ms. The release with no readers had 2.6 ms. So a wait now counts by its square,
    to leave short ones to the command's thread. With 10 GiB stored that showed no gain: 2.2 cores against 2.0 before, in
    builds that also differed otherwise. On a fast disk the hand-over is still a cost, and the likeliest thing to cut next.
+4. Only by the slow reads of threads that went to the disk themselves. In the storm with 2 billion keys, the readers took up to 0.3 of a core while 2% of the time in reads was for the disk.
+   A read that lost its processor for 5 ms had counted for 250, if any thread had read a page meanwhile. This was not timed by itself.
 
 We had expected the mix on data beyond the page cache to need the readers. On a disk that answers in 150 µs it does not.
 They matter on a slow or saturated one, where the 94 ms above became 0.3 ms, and at a restart, which now takes 1.2 s.

@@ -52,3 +52,34 @@ compacted at once, which takes every flushed file along, and so all of the first
 
 These did not help, in one pair of runs each: the clock cache again (1.3% of the time either way), interpolation search in the indexes (1.3% against 1.2%),
 and making a flush wait for each megabyte. A commit's p99 was 8.0 ms with no flush under way, 8.3 during one, and 8.6 with that wait, on a disk that other work shared.
+
+## Deletions that rewrote a level
+
+**Problem.** With 2 billion keys, each depot of the storm spent 0.4 to 1.1 processors on compaction, and with 20 million next to none. Our arithmetic for leveled compaction gave a quarter of that.
+Its bursts began right after every second flush, and not every tenth, and each lasted about as long as a rewrite of the first level.
+
+**Cause.** RocksDB marked each file with 2,048 deletions among 4,096 rows, or with 30% in all, and compacted it at once. A flushed file overlaps all of the first level, which was 512 MiB, or 19 million rows.
+The [journals](journals-of-changes.md) delete their pages as they join them, and those rows lie side by side. A real cell with 37 million keys flushed up to 2,048 such deletions at a time, and a store four times as large has four times the leaves.
+No small test could show it. A queue, a trimmed stream or expiry would have done the same.
+
+These replay such flushes on a copy of that cell's tables, at a quarter of the storm's size and with the mark's limits scaled alike. One run each.
+
+| items' tables | flushes | rows compacted for each written | ms of compaction for a flush | sorted runs that a read asks |
+| --- | --- | --- | --- | --- |
+| as before | 20 | 72 | 1,065 | 3.1 |
+| no mark for the journals' deletions | 240 | 13 | 211 | 6.5 |
+| and a first level of one memtable, in place of four (chosen) | 240 | 8.4 | 141 | 5.9 |
+| a first level of half a memtable | 80 | 14 | 217 | 4.1 |
+
+The mark stays for runs of deletions that grow with the memtable, since scans must step over those. Space now comes back by a sweep, once the deletions in all tables could hide 40% of them.
+The first level is large only while items fill the memtables. It had gone by the share of payloads, which under the relief mix lay right at the border.
+
+A read that finds nothing in the processor's caches takes 30 to 50 µs, of which each sorted run is 1.5 to 4. So the runs that the fix leaves cost back about a tenth of its gain.
+
+| also tried | result |
+| --- | --- |
+| Filters in one piece, or in partitions of 64 KiB | Reads took 37 to 39 µs either way. |
+| Levels five times apart, in place of ten | It only puts work off while the new level fills, and adds a run. |
+| Universal compaction | Not tried. Its `compact_range` rewrites the whole table, which dropped ranges and full disks cannot afford. |
+
+What is left is about 8 rows for each one written, at 0.55 µs each. No function has over an eighth of that.
