@@ -25,6 +25,7 @@ mod samples;
 mod settings;
 mod slots;
 mod stretch;
+mod teams;
 mod tokens;
 mod unjoined;
 

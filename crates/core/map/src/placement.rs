@@ -68,12 +68,6 @@ impl Map {
         others.into_iter().filter(|other| cell.shares_zone(&self.cells[*other])).count()
     }
 
-    /// The core cells are dealt into as many teams as there are copies. Where each team has a copy of every slot, a cell
-    /// can forward to its own team alone, in fewer and larger messages.
-    pub fn team_of(&self, cell: &CellId) -> usize {
-        self.cells[cell].number as usize % self.copies()
-    }
-
     /// Gives every slot its count of homes among the cells in service: in other zones where possible, then on the cells
     /// with the least of the ring, and then in other teams.
     pub(crate) fn restore_copies(&mut self) {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
 use cellmesh_map::{Map, Range, Settings};
-use itertools::Itertools;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use crate::wire::parts::ProposalError;
@@ -127,14 +126,10 @@ impl View {
         let mut homes: Vec<_> = range.active_homes().filter(|home| **home != self.cell).cloned().collect();
         let turn = (own.number + map.slot_at(position).id) as usize % homes.len().max(1);
         homes.rotate_left(turn);
-        // A few cells make teams of unequal size, and have few links anyway.
-        let is_large =
-            || homes.iter().flat_map(|home| map.cell(home)).any(|home| home.number as usize >= 4 * map.copies());
-        let by_team =
-            homes.len() == map.copies() && homes.iter().map(|home| map.team_of(home)).all_unique() && is_large();
+        let seat = map.has_teams().then(|| map.seat_of(own, position));
         homes.sort_by_key(|home| {
             let is_near = map.cell(home).is_some_and(|home| home.shares_zone(own));
-            (!is_near, by_team && map.team_of(home) != map.team_of(&self.cell))
+            (!is_near, seat.map(|seat| (seat != Some(home), map.team_of(home) != map.team_of(&self.cell))))
         });
         homes
     }

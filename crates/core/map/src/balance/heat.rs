@@ -39,9 +39,9 @@ fn relieve(planner: &mut Planner, from: &CellId, ranked: &[(CellId, f64)], goal:
     let may_split = planner.map.slots().len() < planner.config.slots_per_cell_max * planner.burdens.len();
     let slots = planner.movable(from, Planner::heat);
     for slot in slots.iter().filter(|slot| planner.heat(slot) >= heat * RELIEF_MIN) {
-        let Some((to, their_heat)) = ranked.iter().find(|(to, _)| planner.may_replace(slot, from, to)) else {
-            continue;
-        };
+        let takers = ranked.iter().filter(|(to, _)| planner.may_replace(slot, from, to));
+        let mut teammates = takers.clone().filter(|(to, its)| *its < mean && !planner.map.changes_team(from, to));
+        let Some((to, their_heat)) = teammates.next().or_else(|| takers.clone().next()) else { continue };
         // The new home must end within the goal, and the old one not far below the mean.
         let room = (goal - their_heat).min(heat - (2.0 * mean - goal));
         let piece = if planner.heat(slot) <= room {

@@ -6,11 +6,11 @@ use super::Reason;
 use super::planner::Planner;
 use crate::Slot;
 
-/// The cell in the best zone to replace `from`, and of those the emptiest. It may have no room just now.
+/// The cell in the best zone and team to replace `from`, and of those the emptiest. It may have no room just now.
 fn best_heir(planner: &Planner, slot: &Slot, from: &CellId) -> Option<CellId> {
     let others = planner.ranked(|burden| burden.bytes).into_iter().map(|(cell, _)| cell);
     let others = others.filter(|cell| !slot.homes.contains(cell) && planner.has_disk_for(slot, cell));
-    others.min_by_key(|cell| (planner.clashes(slot, from, cell), !planner.has_room(slot, cell)))
+    others.min_by_key(|cell| (planner.clashes(slot, from, cell), !planner.has_room(slot, cell), planner.map.changes_team(from, cell)))
 }
 
 pub(super) fn replace_lost(planner: &mut Planner) -> Option<Reason> {

@@ -80,8 +80,9 @@ fn relieve_any(planner: &mut Planner, backlogs: &[Backlog], limit: f64) -> bool 
             continue;
         }
         // Only the idlest third take any, so that a tag seldom moves twice.
-        let mut idle = ranked.iter().take(ranked.len() / 3).filter(|(_, least)| least + backlog.work + 1.0 < *most);
-        let Some((to, _)) = idle.find(|(to, _)| planner.may_replace(&slot, from, to)) else { continue };
+        let idle = ranked.iter().take(ranked.len() / 3).filter(|(_, least)| least + backlog.work + 1.0 < *most);
+        let takers = idle.filter(|(to, _)| planner.may_replace(&slot, from, to));
+        let Some((to, _)) = takers.min_by_key(|(to, _)| planner.map.changes_team(from, to)) else { continue };
         // The tag's size is known only once it has a slot of its own.
         if slot.stretch != backlog.stretch && may_split {
             cut_out(planner, backlog.stretch);

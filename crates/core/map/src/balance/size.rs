@@ -62,10 +62,12 @@ pub(super) fn fill_new(planner: &mut Planner) -> Option<Reason> {
     None
 }
 
-/// Moves the largest slot that fits from the fullest cell that has one.
+/// Moves the largest slot that fits from the fullest cell that has one, in its own team if it can.
 fn take_from_fuller(planner: &mut Planner, to: &CellId, mean: f64) -> bool {
     let ranked = planner.ranked(|burden| burden.bytes);
-    ranked.iter().rev().take_while(|(_, bytes)| *bytes > mean).any(|(from, _)| move_largest(planner, from, to, mean))
+    let fuller = ranked.iter().rev().take_while(|(_, bytes)| *bytes > mean);
+    let mut fuller = fuller.sorted_by_key(|(from, _)| planner.map.changes_team(from, to));
+    fuller.any(|(from, _)| move_largest(planner, from, to, mean))
 }
 
 fn move_largest(planner: &mut Planner, from: &CellId, to: &CellId, mean: f64) -> bool {
