@@ -2,6 +2,9 @@
 //!
 //! Those at one replica are a *leg*, which that replica knows by its id, and sends back together. A late home thus holds up
 //! only the session's next request for that home.
+//!
+//! A leg keeps to one stream while any of it is under way. Otherwise it takes the one that its link is filling, so that the
+//! requests of many sessions share a message even if those are never idle.
 
 use smallvec::SmallVec;
 
@@ -20,6 +23,7 @@ enum State {
 struct Leg {
     peer: PeerIndex,
     id: u32,
+    stream: usize,
     unanswered_count: u32,
     /// How many of those are reads that any home could answer.
     read_count: u32,
@@ -29,7 +33,10 @@ struct Leg {
 
 #[derive(Debug, Default)]
 pub(super) struct Flight {
-    pub stream: usize,
+    /// The stream of all its legs, once a request has had to take that.
+    bound_stream: Option<usize>,
+    /// The streams that the flight before it used, if some of that may have been given up. Each is kept for the next leg at its replica.
+    earlier_streams: Vec<(PeerIndex, usize)>,
     pub unanswered_count: usize,
     pub has_detour: bool,
     state: State,
@@ -38,9 +45,16 @@ pub(super) struct Flight {
 }
 
 impl Flight {
+    /// Starts the next. That stays behind a request that was given up.
     #[inline]
-    pub fn on(stream: usize) -> Self {
-        Self { stream, ..Self::default() }
+    pub fn renew(&mut self) {
+        let earlier = self.legs.iter().filter(|_| self.was_disturbed()).map(|leg| (leg.peer, leg.stream));
+        *self = Self { earlier_streams: earlier.collect(), ..Self::default() };
+    }
+
+    /// Whether all that is under way has taken this stream.
+    pub fn is_on(&self, stream: usize) -> bool {
+        self.legs.iter().all(|leg| leg.unanswered_count == 0 || leg.stream == stream)
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerIndex> {
@@ -60,16 +74,26 @@ impl Flight {
 
     /// Whether any of it has come back or may have been given up.
     #[inline]
-    pub fn was_disturbed(&self) -> bool {
+    fn was_disturbed(&self) -> bool {
         self.state == State::Closed || self.has_withdrawn
     }
 
-    /// Counts a request that leaves, and returns the id of its leg.
+    /// Counts a request that leaves, with the stream that it must take and the one that its link is filling. Returns its stream, and the id of its leg.
     #[inline]
-    pub fn join(&mut self, peer: PeerIndex, is_plain_read: bool, last_id: &mut u32) -> u32 {
+    pub fn join(
+        &mut self,
+        (peer, bound, filled): (PeerIndex, Option<usize>, usize),
+        is_plain_read: bool,
+        last_id: &mut u32,
+    ) -> (usize, u32) {
+        self.bound_stream = bound.or(self.bound_stream);
+        let earlier = self.earlier_streams.iter().position(|(its, _)| *its == peer);
+        let earlier = earlier.map(|index| self.earlier_streams.swap_remove(index).1);
+        let withdrawn = || self.legs.iter().find(|leg| leg.peer == peer && leg.state == State::Closed).map(|leg| leg.stream);
+        let stream = self.bound_stream.or_else(withdrawn).or(earlier).unwrap_or(filled);
         let mut new = || {
             *last_id = last_id.wrapping_add(1);
-            Leg { peer, id: *last_id, unanswered_count: 0, read_count: 0, state: State::Open }
+            Leg { peer, id: *last_id, stream, unanswered_count: 0, read_count: 0, state: State::Open }
         };
         let index = self.legs.iter().position(|leg| leg.peer == peer).unwrap_or_else(|| {
             self.legs.push(new());
@@ -80,10 +104,13 @@ impl Flight {
             assert_eq!(leg.unanswered_count, 0, "nothing follows a withdrawn request until that has landed");
             *leg = new();
         }
+        if leg.unanswered_count == 0 {
+            leg.stream = stream;
+        }
         leg.unanswered_count += 1;
         leg.read_count += u32::from(is_plain_read);
         self.unanswered_count += 1;
-        leg.id
+        (leg.stream, leg.id)
     }
 
     #[inline]
@@ -113,13 +140,13 @@ impl Flight {
         }
     }
 
-    /// Closes a leg, and returns its id unless there is nothing to tell its replica.
-    pub fn withdraw_from(&mut self, peer: PeerIndex) -> Option<u32> {
+    /// Closes a leg, and returns its stream and id unless there is nothing to tell its replica.
+    pub fn withdraw_from(&mut self, peer: PeerIndex) -> Option<(usize, u32)> {
         let leg = self.leg(peer).filter(|leg| leg.state == State::Open && leg.unanswered_count > 0)?;
         leg.state = State::Closed;
-        let id = leg.id;
+        let withdrawn = (leg.stream, leg.id);
         self.has_withdrawn = true;
-        Some(id)
+        Some(withdrawn)
     }
 
     #[inline]

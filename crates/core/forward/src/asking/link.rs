@@ -24,7 +24,7 @@ use super::soundings::Sounding;
 use super::standing::Health;
 use super::tally::{Report, Tally};
 use crate::config::steering::{LATE, TURN};
-use crate::wire::{self, FlightId, Item, Order};
+use crate::wire::{self, FlightId, Item, Order, QUICK_STREAMS};
 use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
@@ -38,6 +38,9 @@ const DATES_MAX: usize = 4096;
 
 /// A replica starts no request until all of its message has come, and the replies of a long pipeline must keep coming.
 const MESSAGE_BYTES_ENOUGH: usize = 16 << 10;
+
+/// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
+const REQUESTS_PER_STREAM_TURN: usize = 256;
 
 /// What the driver knows of a link that has come up.
 #[derive(Clone, Debug)]
@@ -75,6 +78,7 @@ pub(super) struct LinkForwarder<W> {
     /// The keys that steerable writes are under way to, and how many.
     writes: HashMap<Position, usize, foldhash::fast::FixedState>,
     streams: [Stream; STREAMS],
+    request_count: usize,
     /// The messages that have ended, and those that also have their lease.
     ended: Vec<Draft>,
     sealed: Vec<Vec<u8>>,
@@ -154,6 +158,7 @@ impl<W: Work> LinkForwarder<W> {
             pace: Pace::default(),
             writes: HashMap::default(),
             streams,
+            request_count: 0,
             sealed,
             ended,
             ended_bytes: 0,
@@ -174,6 +179,12 @@ impl<W: Work> LinkForwarder<W> {
     #[inline]
     pub fn is_crowded(&self, config: &Config, now: Duration) -> bool {
         self.facts.id != OWN_LINK && self.leases.is_crowded(self.ended_bytes, self.facts.round_trip, config, now)
+    }
+
+    /// The stream that requests take now if they are free to.
+    #[inline]
+    pub fn filled_stream(&self) -> usize {
+        self.request_count / REQUESTS_PER_STREAM_TURN % QUICK_STREAMS
     }
 
     /// Has a stream's next writes get a later time than this.
@@ -247,7 +258,7 @@ impl<W: Work> LinkForwarder<W> {
             self.ended_bytes += draft.message.len();
             self.ended.push(take(draft));
         }
-        request.stream = stream;
+        (request.stream, self.request_count) = (stream, self.request_count + 1);
         if request.is_watched {
             request.turn_at = now + TURN * (self.sent.len() - self.abandoned_count) as u32;
             self.pace.watch(Watched {

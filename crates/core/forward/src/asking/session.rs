@@ -21,11 +21,9 @@ use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use super::standing::Standing;
 use crate::config::steering::{REST_PER_STALL, WALK_REST};
-use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
+use crate::wire::{QUESTION_STREAM, WALK_STREAM};
 use crate::{Cause, Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
-/// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
-const REQUESTS_PER_STREAM_TURN: u64 = 256;
 /// A session remembers when it was last answered in each of this many parts of the ring.
 const SECTOR_BITS: u32 = 6;
 
@@ -358,13 +356,10 @@ impl<W: Work> Session<W> {
             }
         }
         let Some(mut causes) = peers.causes_for(&request, peer, routes, now) else { return Some(request) };
-        let stream = request.bound_stream();
+        let bound_stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
-            // It stays behind a request that was given up.
-            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
-            let stream = stream.unwrap_or(if self.flight.was_disturbed() { self.flight.stream } else { turn });
             assert!(self.sides.is_empty(), "a session with nothing under way has no side");
-            self.flight = Flight::on(stream);
+            self.flight.renew();
         } else {
             let flight = &self.flight;
             let is_beside = course != Course::Detour && !flight.has_detour;
@@ -377,7 +372,7 @@ impl<W: Work> Session<W> {
             };
             let keeps_order =
                 flight.is_only_at(peer) || (is_beside && !could_overtake()) || planted::on(Bug::OvertakenRequest);
-            if !flight.is_open_at(peer) || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
+            if !flight.is_open_at(peer) || !keeps_order || bound_stream.is_some_and(|it| !flight.is_on(it)) {
                 return Some(request);
             }
             // A long pipeline leaves as its answers come, so that no lease has to be long.
@@ -390,7 +385,8 @@ impl<W: Work> Session<W> {
             request.due_at = request.due_at.max(self.renewed_due_at(peers));
         }
         let flight = &mut self.flight;
-        let leg = flight.join(peer, request.may_run_twice(), &mut self.last_leg_id);
+        let filled = peers[peer].link.as_ref().expect("a way has a link").filled_stream();
+        let (stream, leg) = flight.join((peer, bound_stream, filled), request.may_run_twice(), &mut self.last_leg_id);
         (request.peer, request.course) = (peer, course);
         self.sides.add(&request, &reach, peer);
         if course == Course::Detour {
@@ -427,7 +423,7 @@ impl<W: Work> Session<W> {
             || (peers.is_field && peer != HERE && !request.job.is_write && request.job.work.is_walk() && is_newcomer());
         let (mut floor, mut lacks_base) = (Knowledge::default(), false);
         if course != Course::StaysHere {
-            indexes.iter().for_each(|index| lacks_base |= routes.tell_base(*index, (peer, flight.stream), peers, now));
+            indexes.iter().for_each(|index| lacks_base |= routes.tell_base(*index, (peer, stream), peers, now));
             floor = routes.floor_lacked(&request.job, &indexes, peer, peers);
         }
         request.has_floor = !floor.is_empty();
@@ -441,12 +437,12 @@ impl<W: Work> Session<W> {
         // A floor is a cause that is expected for longer than any request waits.
         causes.extend(request.has_floor.then_some(Cause { writes: floor, expected_ms: u16::MAX }));
         let link = peers[peer].link.as_mut().expect("a way has a link");
-        link.tell_time_to_pass(flight.stream, passed_ms);
-        link.tell_causes(flight.stream, causes);
+        link.tell_time_to_pass(stream, passed_ms);
+        link.tell_causes(stream, causes);
         (request.sent_at, request.may_stall) = (now, false);
         request.is_watched = request.is_steerable || (request.may_be_held && peer != HERE);
         let late_at = request.is_watched.then(|| now + link.lateness());
-        link.send(request, (flight.stream, leg), is_spared, user, now);
+        link.send(request, (stream, leg), is_spared, user, now);
         late_at.into_iter().for_each(|at| peers.look_for_late_by(at));
         None
     }
@@ -529,8 +525,8 @@ impl<W: Work> Session<W> {
 
     /// The same for one. Requests for others go on.
     pub fn withdraw_from(&mut self, peer: PeerIndex, peers: &mut Destinations<W>) {
-        if let (Some(leg), Some(link)) = (self.flight.withdraw_from(peer), peers.any_link(peer)) {
-            link.withdraw(self.flight.stream, (self.id, leg));
+        if let (Some((stream, leg)), Some(link)) = (self.flight.withdraw_from(peer), peers.any_link(peer)) {
+            link.withdraw(stream, (self.id, leg));
         }
     }
 
