@@ -7,12 +7,12 @@ use std::task::{Poll, Wake, Waker};
 use std::time::Duration;
 
 use cellmesh_ahead::{Neighbor, ReadAhead};
-use cellmesh_crdt::{CellId, Knowledge, Now, planted};
+use cellmesh_crdt::{CellId, Knowledge, Now};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::Fleet;
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
-use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
+use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Uptake, Users};
 use cellmesh_sync::{Error, Half, LinkSync};
 use parking_lot::Mutex;
 
@@ -311,15 +311,15 @@ impl World {
 
     pub(crate) fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
-        // Where streams run apart there are several threads, and one may find the router locked.
-        planted::contend(self.limits.parts_streams && message.len().is_multiple_of(2));
+        // Where streams run apart there are several threads, and one may find the router locked or keep a beat.
+        let is_left = self.limits.parts_streams && message.len().is_multiple_of(2);
+        let uptake = if is_left { Uptake::Later } else { Uptake::AtOnce };
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {
             Direction::ShortenedAnswers => unreachable!("no simulated link is thin enough"),
-            Direction::Answers => process.service.handle_answers(&name, message, now),
+            Direction::Answers => process.service.handle_answers(&name, message, uptake, now),
             Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message, now),
         });
-        planted::contend(false);
         handled.unwrap_or_else(|error| panic!("cell {cell} refused a forwarded message from cell {peer}: {error}"));
     }
 }

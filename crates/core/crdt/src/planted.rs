@@ -84,7 +84,6 @@ static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
 
 thread_local! {
     static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
-    static IS_CONTENDED: Cell<bool> = const { Cell::new(false) };
     static CHORES: [Cell<u32>; 3] = const { [const { Cell::new(0) }; 3] };
     static PROBES: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
 }
@@ -105,17 +104,6 @@ pub fn is_next_release() -> bool {
 /// Switches a bug on, or off, for the calling thread.
 pub fn plant(bug: Option<Bug>) {
     IN_THREAD.set(bug);
-}
-
-/// Has the calling thread find that locks which it only tries are taken, as if there were other threads.
-pub fn contend(is_contended: bool) {
-    IS_CONTENDED.set(is_contended);
-}
-
-/// Whether it has been told to.
-#[inline]
-pub fn is_contended() -> bool {
-    ENABLED && IS_CONTENDED.get()
 }
 
 /// Counts one pass through a rare path. Use [`probe!`](crate::probe).

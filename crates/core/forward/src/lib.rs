@@ -37,7 +37,7 @@ mod wire;
 
 pub use asking::{
     CAUSE_LIFE, Causes, Forwarder, Letter, LinkFacts, Lull, Mailbox, Sectors, SessionId, Setup, Submission, Targets,
-    Transmits, is_one_key,
+    Transmits, Uptake, is_one_key,
 };
 pub use config::Config;
 pub use gauge::LagGauge;

@@ -34,7 +34,7 @@ mod work;
 
 pub use access::{FirstUser, LinkUsers, Passwords, RulesError, Secret, Users, UsersSetup, check_rules};
 pub use cellmesh_forward::{
-    Direction, KeptChunks, LagGauge, LinkFacts, Lull, STREAMS, SentChunks, Transmits, WireError, greeting,
+    Direction, KeptChunks, LagGauge, LinkFacts, Lull, STREAMS, SentChunks, Transmits, Uptake, WireError, greeting,
     limit_requests,
 };
 pub use commands::{Entrance, FlushEvent, stretch_of_pattern};

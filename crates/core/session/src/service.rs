@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Now, Tier};
-use cellmesh_forward::{Forwarder, Targets};
+use cellmesh_forward::{Forwarder, Targets, Uptake};
 use cellmesh_mesh::{Fleet, View};
 use cellmesh_replica::{Refusal, Replica};
 use parking_lot::{Mutex, MutexGuard};
@@ -189,9 +189,9 @@ impl Service {
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
-    pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
+    pub fn handle_answers(&self, peer: &CellId, message: &[u8], uptake: Uptake, now: Now) -> Result<(), WireError> {
         self.executor.leaders.note_heard(peer, now.uptime);
-        self.forwarder.handle_answers(peer, message, now)
+        self.forwarder.handle_answers(peer, message, uptake, now)
     }
 
     /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.

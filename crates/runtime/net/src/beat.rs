@@ -1,55 +1,63 @@
 //! Makes a cell with many busy links send on a common beat.
 //!
-//! Among dozens of cells each link carries few requests, so each would have a packet and its wake-ups to itself. On the
-//! beat, a link's requests, answers and acknowledgements share one, and one wake-up serves all the links.
+//! Among dozens of cells each link carries few requests, so each would have a packet and its wake-ups to itself. On the beat the
+//! cell routes all that has come since the last, and a link's requests, answers and acknowledgements share one packet. A link
+//! that gets no request sends the rest half a beat later.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 /// A link is busy if it sends this many batches with clients' requests or answers within one period.
 const BUSY_BATCHES: u32 = 8;
-const PERIOD: Duration = Duration::from_millis(32);
+const PERIOD_MS: u64 = 32;
 /// Fewer links gather their messages well enough by themselves.
 const BUSY_LINKS_MIN: u32 = 8;
 /// A beat is about one round trip, so a message waits half of one on average. The timer counts whole milliseconds.
-const BEAT_MAX_MS: u128 = 2;
+const BEAT_MAX_MS: usize = 2;
 
 /// Counts the busy links of one cell.
-pub(crate) struct Beat {
+pub struct Beat {
     start: Instant,
-    counts: Mutex<Counts>,
-}
-
-#[derive(Default)]
-struct Counts {
-    period: u128,
-    busy_links: u32,
-    busy_links_before: u32,
+    /// For each length of a beat, from 1 ms on: the period, and how many links that could bear it were busy in that.
+    counts: Mutex<[(u64, u32); BEAT_MAX_MS]>,
+    /// For the same lengths, the first period after the last in which the cell keeps it.
+    ends: [AtomicU64; BEAT_MAX_MS],
 }
 
 impl Beat {
     pub(crate) fn new(start: Instant) -> Arc<Self> {
-        Arc::new(Self { start, counts: Mutex::default() })
+        Arc::new(Self { start, counts: Mutex::default(), ends: Default::default() })
     }
 
-    /// Returns how many links were busy in the period before this one.
-    fn count(&self, period: u128, busy_links: u32) -> u32 {
-        let mut counts = self.counts.lock();
-        if period > counts.period {
-            let busy_links_before = if period == counts.period + 1 { counts.busy_links } else { 0 };
-            *counts = Counts { period, busy_links: 0, busy_links_before };
+    fn elapsed_ms(&self, now: Instant) -> u64 {
+        now.saturating_duration_since(self.start).as_millis() as u64
+    }
+
+    fn count_busy_link(&self, period: u64, round_trip: Duration) {
+        let borne_ms = (round_trip + Duration::from_micros(500)).as_millis() as usize;
+        for ((its_period, count), end) in self.counts.lock().iter_mut().zip(&self.ends).take(borne_ms) {
+            *count = if std::mem::replace(its_period, period) == period { *count + 1 } else { 1 };
+            (*count >= BUSY_LINKS_MIN).then(|| end.store(period + 2, Relaxed));
         }
-        counts.busy_links += busy_links;
-        counts.busy_links_before
+    }
+
+    /// The next beat and its length, if the cell keeps one.
+    pub fn next(&self, now: Instant) -> Option<(Instant, Duration)> {
+        let elapsed_ms = self.elapsed_ms(now);
+        let beat_ms = self.ends.iter().rposition(|end| elapsed_ms / PERIOD_MS < end.load(Relaxed))? as u64 + 1;
+        let at_ms = (elapsed_ms + 1).next_multiple_of(beat_ms);
+        Some((self.start + Duration::from_millis(at_ms), Duration::from_millis(beat_ms)))
     }
 }
 
 /// One link's part in the beat.
 pub(crate) struct Rhythm {
     beat: Arc<Beat>,
-    period: u128,
+    period: u64,
     batches: u32,
 }
 
@@ -58,15 +66,12 @@ impl Rhythm {
         Self { beat, period: 0, batches: 0 }
     }
 
-    /// Counts a batch with requests or answers. Returns the next beat, if the link should send nothing until then.
+    /// Counts a batch with requests or answers. Returns until when the link is to send nothing more, unless it gets a request.
     pub(crate) fn handle_batch(&mut self, now: Instant, round_trip: Duration) -> Option<Instant> {
-        let elapsed = now.saturating_duration_since(self.beat.start);
-        let period = elapsed.as_millis() / PERIOD.as_millis();
+        let period = self.beat.elapsed_ms(now) / PERIOD_MS;
         self.batches = if std::mem::replace(&mut self.period, period) == period { self.batches + 1 } else { 1 };
-        let busy_links = self.beat.count(period, (self.batches == BUSY_BATCHES).into());
-        let beat_ms = ((round_trip.as_micros() + 500) / 1000).min(BEAT_MAX_MS);
-        let beats = elapsed.as_millis().checked_div(beat_ms).filter(|_| busy_links >= BUSY_LINKS_MIN)?;
-        Some(self.beat.start + Duration::from_millis(((beats + 1) * beat_ms) as u64))
+        (self.batches == BUSY_BATCHES).then(|| self.beat.count_busy_link(period, round_trip));
+        self.beat.next(now).map(|(at, length)| at + length / 2)
     }
 }
 
@@ -89,7 +94,7 @@ mod tests {
 
     #[test]
     fn only_many_busy_links_with_some_delay_wait_for_the_beat() {
-        assert_eq!([hold_us(13, 1000, 80_000), hold_us(13, 1000, 900)], [Some(1700), Some(700)]);
+        assert_eq!([hold_us(13, 1000, 80_000), hold_us(13, 1000, 900)], [Some(2700), Some(1200)]);
         assert_eq!([hold_us(7, 100, 2000), hold_us(39, 10_000, 2000), hold_us(13, 1000, 200)], [None; 3]);
     }
 }

@@ -46,6 +46,7 @@ mod tcp_info;
 mod tls;
 mod wire;
 
+pub use beat::Beat;
 pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
 pub use lane::Lane;

@@ -137,6 +137,8 @@ pub(crate) struct LinkState {
     pub(crate) outbox: Outbox,
     /// Until then all that is queued may wait for some other cause to send.
     pub(crate) rests_until: Option<Instant>,
+    /// For each [`Carrier`], whether it waits for the [beat](crate::beat). Only a request wakes it sooner.
+    pub(crate) awaits_beat: [bool; 2],
     pub(crate) close_reason: Option<String>,
     /// For each [`Carrier`].
     pub(crate) contacts: [Contact; 2],
@@ -200,6 +202,7 @@ impl Link {
         let state = LinkState {
             outbox: Outbox::default(),
             rests_until: None,
+            awaits_beat: [false; 2],
             close_reason: None,
             contacts: Default::default(),
             is_awaited: false,
@@ -288,9 +291,11 @@ impl Link {
             Some(packed) => state.outbox.push_as(lane, packed, Place::LastOfPacked),
             None => state.outbox.push(lane, message),
         };
+        let sleeps = state.awaits_beat.map(|awaits| awaits && open && !state.has_requests);
         drop(state);
         carriers
             .iter()
+            .filter(|carrier| !sleeps[**carrier as usize])
             .filter(|_| !(is_known && open) || carriers != [Carrier::First])
             .for_each(|carrier| self.wake(*carrier));
         open

@@ -190,6 +190,11 @@ impl Network {
         self.0.buffers.bytes_max.load(Ordering::Relaxed)
     }
 
+    /// The beat that its links keep while many are busy.
+    pub fn beat(&self) -> Arc<Beat> {
+        self.0.beat.clone()
+    }
+
     /// Starts to dial the wanted cells, and to accept links once there is a listener.
     pub fn start(&self, listener: Option<PendingListener>) {
         self.0.runtime.spawn(Pulse::run(Arc::downgrade(&self.0.pulse)));

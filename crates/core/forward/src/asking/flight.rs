@@ -89,7 +89,8 @@ impl Flight {
         self.bound_stream = bound.or(self.bound_stream);
         let earlier = self.earlier_streams.iter().position(|(its, _)| *its == peer);
         let earlier = earlier.map(|index| self.earlier_streams.swap_remove(index).1);
-        let withdrawn = || self.legs.iter().find(|leg| leg.peer == peer && leg.state == State::Closed).map(|leg| leg.stream);
+        let withdrawn =
+            || self.legs.iter().find(|leg| leg.peer == peer && leg.state == State::Closed).map(|leg| leg.stream);
         let stream = self.bound_stream.or_else(withdrawn).or(earlier).unwrap_or(filled);
         let mut new = || {
             *last_id = last_id.wrapping_add(1);

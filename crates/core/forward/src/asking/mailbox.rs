@@ -152,13 +152,23 @@ impl<T> Queue<T> {
         std::mem::take(&mut self.0.lock().items)
     }
 
-    /// Adds items, and wakes the reader unless it has some waiting.
-    pub fn deliver(&self, items: Vec<T>) {
+    pub fn push(&self, item: T) {
+        self.add(|items| items.push(item));
+    }
+
+    pub fn deliver(&self, new: Vec<T>) {
+        self.add(|items| if items.is_empty() { *items = new } else { items.extend(new) });
+    }
+
+    /// Wakes the reader unless it has some waiting.
+    #[inline]
+    fn add(&self, add: impl FnOnce(&mut Vec<T>)) {
         let mut contents = self.0.lock();
-        if !contents.items.is_empty() {
-            return contents.items.extend(items);
+        let had_any = !contents.items.is_empty();
+        add(&mut contents.items);
+        if had_any {
+            return;
         }
-        contents.items = items;
         let waker = contents.waker.clone();
         drop(contents);
         waker.into_iter().for_each(Waker::wake);

@@ -1,7 +1,8 @@
 //! The side of a cell that sends its sessions' requests.
 //!
 //! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes. Nor do links, whose
-//! threads also serve other cells: one that finds it locked leaves its answers for the next call.
+//! threads also serve other cells: one that finds it locked leaves its news for the next call. A cell that keeps a beat
+//! leaves all of them, so that one thread runs the router, once in each beat.
 
 mod causes;
 mod check;
@@ -40,7 +41,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 pub use causes::{CAUSE_LIFE, Causes};
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector, planted};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Tier, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 pub use check::is_one_key;
@@ -123,15 +124,28 @@ impl Census {
     }
 }
 
-/// A message of answers, with its sender and the time at which it came.
-type Answers = (CellId, Vec<(wire::Item, Blob)>, Now);
+/// What a link tells the router many times a second.
+enum News {
+    Answers(Vec<(wire::Item, Blob)>),
+    Lull(Lull),
+}
+
+/// When the router is to take a link's news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Uptake {
+    /// In this call, unless another thread is running it.
+    AtOnce,
+    /// In the next call that runs it. The driver is woken to make one.
+    Later,
+}
 
 /// One cell's forwarding. All methods may be called from any thread.
 pub struct Forwarder<W> {
     router: Mutex<Router<W>>,
     letters: Queue<Letter<W>>,
     /// They are taken before anything else is done to the router, so events keep their order.
-    left_answers: Queue<Answers>,
+    /// Each has its peer, and the time at which it came.
+    left_news: Queue<(CellId, News, Now)>,
     /// Those of walks come second.
     own_asks: [Queue<Vec<u8>>; 2],
     census: Arc<Census>,
@@ -142,7 +156,7 @@ impl<W: Work> Forwarder<W> {
     pub fn new(setup: Setup, targets: Targets) -> Self {
         let census = Arc::new(Census { causes: setup.causes.clone(), ..Census::default() });
         let router = Mutex::new(Router::new(setup, targets, census.clone()));
-        Self { router, letters: Queue::default(), left_answers: Queue::default(), own_asks: Default::default(), census }
+        Self { router, letters: Queue::default(), left_news: Queue::default(), own_asks: Default::default(), census }
     }
 
     /// Names a new session.
@@ -164,7 +178,7 @@ impl<W: Work> Forwarder<W> {
 
     /// Takes a connection's letter, for the next [`Self::poll`].
     pub fn post(&self, letter: Letter<W>) {
-        self.letters.deliver(vec![letter]);
+        self.letters.push(letter);
     }
 
     /// Follows a new map, or a change in what this cell serves.
@@ -246,7 +260,7 @@ impl<W: Work> Forwarder<W> {
 
     /// A depot has been silent for longer than usual with a request outstanding, or is heard again.
     pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, now: Now) {
-        self.with_router(now, |router| router.handle_link_lull(peer, lull, now));
+        self.handle_news((peer, News::Lull(lull)), Uptake::AtOnce, now).expect("only answers can be wrong");
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.
@@ -280,24 +294,27 @@ impl<W: Work> Forwarder<W> {
     }
 
     /// Takes a message of answers, from a peer or this cell's own replica. After an error the link must be closed.
-    pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
-        let items = wire::read_answers(message)?;
-        let Some(router) = self.router.try_lock().filter(|_| !planted::is_contended()) else {
-            self.left_answers.deliver(vec![(peer.clone(), items, now)]);
+    pub fn handle_answers(&self, peer: &CellId, message: &[u8], uptake: Uptake, now: Now) -> Result<(), WireError> {
+        self.handle_news((peer, News::Answers(wire::read_answers(message)?)), uptake, now)
+    }
+
+    fn handle_news(&self, (peer, news): (&CellId, News), uptake: Uptake, now: Now) -> Result<(), WireError> {
+        let Some(router) = (uptake == Uptake::AtOnce).then(|| self.router.try_lock()).flatten() else {
+            self.left_news.push((peer.clone(), news, now));
             return Ok(());
         };
         // The answered requests are freed outside the lock.
-        let mut answered = Vec::with_capacity(items.len());
-        self.with_locked(router, now, |router| router.handle_answers(peer, items, &mut answered, now))
+        let mut answered = Vec::new();
+        self.with_locked(router, now, |router| router.handle_news(peer, news, &mut answered, now))
     }
 
     /// Routes the connections' requests, runs the timers, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        self.left_answers.wake_for_next(waker);
+        self.left_news.wake_for_next(waker);
         let mut transmits = self.with_router(now, |router| router.poll(self.letters.collect(waker), waker, now));
         for (_, message) in transmits.messages.extract_if(.., |(link, _)| *link == link::OWN_LINK) {
             let is_walk = Direction::of(&message) == Ok(Direction::Asks(wire::WALK_STREAM));
-            self.own_asks[usize::from(is_walk)].deliver(vec![message]);
+            self.own_asks[usize::from(is_walk)].push(message);
         }
         transmits
     }
@@ -315,8 +332,8 @@ impl<W: Work> Forwarder<W> {
     /// Threads are woken only once the router is unlocked, or they would wake just to wait for it.
     fn with_locked<R>(&self, mut router: MutexGuard<Router<W>>, now: Now, work: impl FnOnce(&mut Router<W>) -> R) -> R {
         let mut answered = Vec::new();
-        for (peer, items, came_at) in self.left_answers.take() {
-            if let Err(error) = router.handle_answers(&peer, items, &mut answered, came_at) {
+        for (peer, news, came_at) in self.left_news.take() {
+            if let Err(error) = router.handle_news(&peer, news, &mut answered, came_at) {
                 router.note_broken(&peer, error);
             }
         }

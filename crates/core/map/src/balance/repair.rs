@@ -10,7 +10,9 @@ use crate::Slot;
 fn best_heir(planner: &Planner, slot: &Slot, from: &CellId) -> Option<CellId> {
     let others = planner.ranked(|burden| burden.bytes).into_iter().map(|(cell, _)| cell);
     let others = others.filter(|cell| !slot.homes.contains(cell) && planner.has_disk_for(slot, cell));
-    others.min_by_key(|cell| (planner.clashes(slot, from, cell), !planner.has_room(slot, cell), planner.map.changes_team(from, cell)))
+    others.min_by_key(|cell| {
+        (planner.clashes(slot, from, cell), !planner.has_room(slot, cell), planner.map.changes_team(from, cell))
+    })
 }
 
 pub(super) fn replace_lost(planner: &mut Planner) -> Option<Reason> {

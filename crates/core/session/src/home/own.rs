@@ -5,6 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
+use cellmesh_forward::Uptake;
 use cellmesh_replica::Lsn;
 
 use super::Home;
@@ -56,7 +57,7 @@ impl OwnHome {
         while let Some(message) = self.home.poll_transmit() {
             self.home
                 .service
-                .handle_answers(&self.home.peer, &message, now)
+                .handle_answers(&self.home.peer, &message, Uptake::AtOnce, now)
                 .expect("a cell understands its own answers");
             has_answered = true;
         }

@@ -50,7 +50,7 @@ proptest! {
                 home.poll(Waker::noop(), now);
                 world["a"].replica.settle().unwrap();
                 while let Some(answers) = home.poll_transmit() {
-                    drop(world[FIELD].service.handle_answers(&"a".into(), &spoil(answers), now));
+                    drop(world[FIELD].service.handle_answers(&"a".into(), &spoil(answers), cellmesh_session::Uptake::AtOnce, now));
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cellmesh_crdt::{CellId, Now};
 use cellmesh_net::{Lane, Loan, Network, Want};
@@ -15,18 +15,19 @@ use super::Forwarding;
 use crate::MeshHandle;
 use crate::workers::{Duty, Group, Timer, Wait};
 
-/// Routes this cell's requests, and hands them to the links.
+/// Routes this cell's requests, and hands them to the links. If the cell keeps a beat, it does so once in each.
 pub(super) struct Dispatch {
     forwarding: Arc<Forwarding>,
     network: Network,
     mesh: MeshHandle,
     wants: BTreeMap<CellId, Want>,
+    rests_until: Duration,
     timer: Timer,
 }
 
 impl Dispatch {
     pub fn new(forwarding: Arc<Forwarding>, network: Network, mesh: MeshHandle) -> Self {
-        Self { forwarding, network, mesh, wants: BTreeMap::new(), timer: Timer::default() }
+        Self { forwarding, network, mesh, wants: BTreeMap::new(), rests_until: Duration::ZERO, timer: Timer::default() }
     }
 }
 
@@ -36,6 +37,11 @@ impl Duty for Dispatch {
     }
 
     fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        if now.uptime < self.rests_until {
+            self.timer.at = Some(self.rests_until);
+            return Ok(());
+        }
+        self.rests_until = self.forwarding.next_beat(now).unwrap_or_default();
         let transmits = self.forwarding.service.poll(waker, now);
         let links = self.forwarding.links.read();
         for (id, message) in transmits.messages {

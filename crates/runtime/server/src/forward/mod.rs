@@ -13,10 +13,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::Tier;
+use cellmesh_crdt::{Now, Tier};
 use cellmesh_mesh::{Fleet, View};
-use cellmesh_net::{Contact, Handler, Lane, Link, Loan, Network};
-use cellmesh_session::{Direction, LinkFacts, Lull, OwnHome, Service, greeting, limit_requests};
+use cellmesh_net::{Beat, Contact, Handler, Lane, Link, Loan, Network};
+use cellmesh_session::{Direction, LinkFacts, Lull, OwnHome, Service, Uptake, greeting, limit_requests};
 use duties::{Dispatch, Pump};
 use parking_lot::RwLock;
 pub(crate) use parting::part;
@@ -35,6 +35,7 @@ const ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(5);
 struct Forwarding {
     service: Arc<Service>,
     workers: Arc<Workers>,
+    beat: Arc<Beat>,
     clock: Clock,
     tier: Tier,
     /// What one request of a field cell may take of the links' buffers. The rest is for all other messages.
@@ -57,6 +58,7 @@ pub(crate) fn start(
     let forwarding = Arc::new(Forwarding {
         service: service.clone(),
         workers,
+        beat: network.beat(),
         clock,
         tier: network.identity().tier,
         request_bytes_max: network.buffer_bytes() / 8 * 7,
@@ -148,8 +150,18 @@ pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
 }
 
 impl Forwarding {
+    /// Its uptime, if the cell keeps a beat.
+    fn next_beat(&self, now: Now) -> Option<Duration> {
+        let instant = self.clock.instant_at(now.uptime);
+        self.beat.next(instant).map(|(at, _)| now.uptime + (at - instant))
+    }
+
     fn take(&self, link: &Link, message: Bytes) -> anyhow::Result<()> {
-        let answer = |message: &[u8]| Ok(self.service.handle_answers(link.peer(), message, self.clock.now())?);
+        let answer = |message: &[u8]| {
+            let now = self.clock.now();
+            let uptake = if self.next_beat(now).is_some() { Uptake::Later } else { Uptake::AtOnce };
+            Ok(self.service.handle_answers(link.peer(), message, uptake, now)?)
+        };
         let stream = match Direction::of(&message)? {
             Direction::Asks(stream) => stream,
             Direction::Answers => return answer(&message),

@@ -112,7 +112,8 @@ impl Timer {
     pub fn set(&mut self, due_at: Option<Duration>, now: Duration) {
         let is_soon = now < std::mem::replace(&mut self.set_at, now) + Self::SOON;
         self.streak = if is_soon { self.streak.saturating_add(1) } else { 0 };
-        self.at = self.at.filter(|at| *at > now && self.streak >= Self::STREAK_MIN).into_iter().chain(due_at).min();
+        let may_be_early = self.streak >= Self::STREAK_MIN && due_at.is_none_or(|at| at >= now + Self::SOON);
+        self.at = self.at.filter(|at| *at > now && may_be_early).into_iter().chain(due_at).min();
     }
 }
 

@@ -60,7 +60,7 @@ impl<W: Work> Router<W> {
         self.peers[peer].want.iter_mut().for_each(|want| want.dialing_until = until);
     }
 
-    pub fn handle_link_lull(&mut self, cell: &CellId, lull: Lull, now: Now) {
+    pub(super) fn handle_link_lull(&mut self, cell: &CellId, lull: Lull, now: Now) {
         let peer = self.peers.index_of(cell);
         match lull {
             Lull::None if self.peers[peer].silence.is_some_and(|it| it.stalled_at.is_some()) => {}

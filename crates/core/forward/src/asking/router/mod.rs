@@ -14,7 +14,6 @@ use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
 
-use super::Census;
 use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
@@ -26,6 +25,7 @@ use super::sessions::{Delivery, Sessions};
 use super::silence::Stage;
 use super::tally::Report;
 use super::targets::Targets;
+use super::{Census, News};
 use crate::wire::Item;
 use crate::{Answer, Failure, Job, Letter, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work, Written};
 
@@ -146,7 +146,21 @@ impl<W: Work> Router<W> {
         }
     }
 
-    pub fn handle_answers(
+    pub fn handle_news(
+        &mut self,
+        cell: &CellId,
+        news: News,
+        answered: &mut Vec<Box<Request<W>>>,
+        now: Now,
+    ) -> Result<(), WireError> {
+        match news {
+            News::Answers(items) => return self.handle_answers(cell, items, answered, now),
+            News::Lull(lull) => self.handle_link_lull(cell, lull, now),
+        }
+        Ok(())
+    }
+
+    fn handle_answers(
         &mut self,
         cell: &CellId,
         items: Vec<(Item, Blob)>,
