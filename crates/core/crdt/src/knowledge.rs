@@ -99,6 +99,13 @@ impl Knowledge {
         (span.start.clone()..end.min(&span.end).clone(), vector)
     }
 
+    /// What is known in the span, if that is anything and the same all over.
+    #[inline]
+    pub fn even_over(&self, span: &Span) -> Option<&Vector> {
+        let (stretch, vector) = self.0.after(&span.start).next()?;
+        (stretch.start <= span.start && span.end <= stretch.end).then_some(vector)
+    }
+
     /// What is known everywhere in the span.
     pub fn least(&self, span: &Span) -> Vector {
         let (mut least, mut next) = (None::<Vector>, &span.start);

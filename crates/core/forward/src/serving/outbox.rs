@@ -50,8 +50,10 @@ impl Batches {
 pub struct Batch {
     /// Each with the number of its ask.
     pub answers: Vec<(u64, Answer)>,
-    /// Where the state that they show lies.
-    pub positions: Vec<Position>,
+    /// Where the state that they show lies, each with the place in the log since which that has not changed, or else the greatest.
+    pub positions: Vec<(Position, Lsn)>,
+    /// Whether the peer takes this replica to lack something, and so should hear what it has.
+    pub is_doubted: bool,
     /// What they may show of keys that were read ahead.
     pub fetched: Knowledge,
     /// What comes with the elements that they hand out.

@@ -1,4 +1,6 @@
 //! What a peer has been told of this replica's knowledge, so that each message need only say what has risen.
+//!
+//! Most reads show a key that has not changed since its range was last told, and take no report at all.
 
 use std::collections::HashMap;
 
@@ -18,8 +20,8 @@ const RANGES_MAX: usize = 4096;
 /// A range is in one of the two, by the form of its last report.
 #[derive(Default)]
 pub(super) struct Reported {
-    /// The ranges in which the replica knew the same all over.
-    ranges: HashMap<Stretch, Vector, foldhash::fast::FixedState>,
+    /// The ranges in which the replica knew the same all over, each with the place in the log up to which that is all.
+    ranges: HashMap<Stretch, (Vector, Lsn), foldhash::fast::FixedState>,
     pieces: Knowledge,
 }
 
@@ -38,9 +40,24 @@ impl Reported {
         let (mut report, mut report_lsn) = (Knowledge::default(), Lsn::default());
         let mut told_in_pieces = Vec::new();
         batch.positions.sort_unstable();
-        for positions in batch.positions.chunk_by(|one, other| table.index_of(*one) == table.index_of(*other)) {
-            let range = table.stretch(table.index_of(positions[0]));
-            let whole = range.span();
+        let mut rest = &batch.positions[..];
+        while let Some((first, _)) = rest.first() {
+            let (range, positions);
+            range = table.stretch(table.index_of(*first));
+            (positions, rest) = rest.split_at(rest.partition_point(|(at, _)| *at <= range.end));
+            let changed_at =
+                positions.iter().map(|(_, lsn)| *lsn).max().filter(|_| !batch.shows_more).unwrap_or(Lsn::MAX);
+            if !batch.is_doubted && self.ranges.get(&range).is_some_and(|(_, date)| changed_at <= *date) {
+                continue;
+            }
+            let (whole, since) = (range.span(), since.min(changed_at));
+            if batch.fetched.is_empty()
+                && let Some((known, lsn)) = replica.vector_since(&whole, since)
+            {
+                report_lsn =
+                    report_lsn.max(if self.report_range(range, (&known, lsn), message) { lsn } else { Lsn::default() });
+                continue;
+            }
             let parts = self.parts_to_report(&whole, positions, replica, reads_ahead).filter(|_| !batch.has_walked);
             for span in parts.as_deref().unwrap_or(std::slice::from_ref(&whole)) {
                 let (mut known, lsn) = replica.known_since(span, since);
@@ -50,7 +67,7 @@ impl Reported {
                 let has_risen = match known.iter().next() {
                     Some((span, vector)) if *span == whole => self.report_range(range, (vector, lsn), message),
                     _ => {
-                        self.ranges.remove(&range).inspect(|told| self.pieces.raise(&whole, told));
+                        self.ranges.remove(&range).inspect(|(told, _)| self.pieces.raise(&whole, told));
                         let has_risen = self.report_pieces(&known, &mut report);
                         told_in_pieces.extend((has_risen && *span == whole).then_some((range, lsn)));
                         has_risen
@@ -70,7 +87,7 @@ impl Reported {
     fn parts_to_report(
         &self,
         range: &Span,
-        positions: &[Position],
+        positions: &[(Position, Lsn)],
         replica: &Replica,
         reads_ahead: bool,
     ) -> Option<Vec<Span>> {
@@ -80,7 +97,7 @@ impl Reported {
         };
         // A report on the whole range is what joins the stretches again.
         (is_cut_up(&self.pieces) && (reads_ahead || is_cut_up(&replica.published().knowledge))).then(|| {
-            let around = positions.iter().map(|at| Border::around(*at..=*at));
+            let around = positions.iter().map(|(at, _)| Border::around(*at..=*at));
             let around = around.flat_map(|at| self.pieces.stretches_over(at.clone()).cloned().chain([at]));
             Spans::from_iter(around).iter().filter_map(|span| overlap(span, range)).collect()
         })
@@ -91,11 +108,12 @@ impl Reported {
         if self.ranges.len() > RANGES_MAX {
             self.ranges.clear();
         }
-        let told = self.ranges.entry(range).or_insert_with(|| {
+        let (told, date) = self.ranges.entry(range).or_insert_with(|| {
             let told = self.pieces.least(&range.span());
             self.pieces.set(range.span(), Vector::default());
-            told
+            (told, lsn)
         });
+        *date = lsn.max(*date);
         let rise = Rise::from_iter(known.beyond(told));
         if rise.is_empty() {
             return false;

@@ -458,6 +458,7 @@ impl Home {
                 let batch = self.outbox.batch_for(batches, session, as_of.filter(|_| ran.dot.is_none()));
                 let batch =
                     add(executor, (batch, run.number), (ran, as_of), |reply, message| reply.write(protocol, message));
+                batch.is_doubted |= self.inbox.need(asked.stream).is_some() || !asked.causes.is_empty();
                 if as_of.is_some() {
                     return Ok(());
                 }
@@ -635,7 +636,7 @@ fn add<'a, R>(
         executor.answered.note_served(dot, &ran.positions);
     }
     batch.lsn = batch.lsn.max(ran.lsn);
-    batch.positions.extend_from_slice(&ran.positions);
+    batch.positions.extend(ran.positions.iter().map(|at| (*at, as_of.unwrap_or(Lsn::MAX))));
     ran.handout.iter().for_each(|handout| batch.handout.join(handout));
     batch.reply(number, (ran.dot, as_of), |message| write(&ran.reply, message));
     batch

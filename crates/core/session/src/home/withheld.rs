@@ -31,7 +31,13 @@ impl Withheld {
     pub fn add(&mut self, batch: &Batch, is_settled: bool, executor: &Executor, now: Now) {
         if !batch.answers.is_empty() {
             let is_of_tag = self.has_program;
-            let writes = batch.positions.iter().sorted().dedup().filter_map(|at| executor.shown_at(*at, is_of_tag));
+            let writes = batch
+                .positions
+                .iter()
+                .map(|(at, _)| at)
+                .sorted()
+                .dedup()
+                .filter_map(|at| executor.shown_at(*at, is_of_tag));
             self.messages.push_back((writes.collect(), now.uptime + COPY_TIME));
         }
         self.has_program &= !is_settled;
