@@ -6,7 +6,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::stretches::Stretches;
-use crate::{Border, Span, Spans, Vector, overlap};
+use crate::{Border, Dot, Position, Span, Spans, Vector, overlap};
 
 /// An interval map from the ring to version vectors. It is the only causal context: none is kept per key.
 ///
@@ -29,6 +29,12 @@ impl Knowledge {
     /// The stretches that reach into the span, uncut.
     pub fn stretches_over(&self, span: Span) -> impl Iterator<Item = &Span> {
         self.overlapping(&span).map(|(stretch, _)| stretch)
+    }
+
+    /// Whether anything is known of some key at this position.
+    #[inline]
+    pub fn has_any_at(&self, position: Position) -> bool {
+        !self.is_empty() && self.overlapping(&Border::around(position..=position)).next().is_some()
     }
 
     /// The number of stretches where something is known.
@@ -187,6 +193,15 @@ impl Knowledge {
         if !self.0.change_one(span, joined) && !self.covers(span, vector) {
             let (pieces, mut joins) = (self.pieces(span).into_iter(), Joins::default());
             self.0.replace(span.clone(), pieces.map(|(piece, known)| (piece, joins.of(&known, vector))));
+        }
+    }
+
+    /// The same for some dots, in any order.
+    #[inline]
+    pub fn raise_by(&mut self, span: &Span, dots: &[Dot]) {
+        let raised = |known: &Vector| Some(dots.iter().fold(known.clone(), |all, dot| all.with(*dot)));
+        if !dots.is_empty() && (dots.len() > 2 || !self.0.change_one(span, raised)) {
+            self.raise(span, &dots.iter().copied().collect());
         }
     }
 

@@ -21,6 +21,8 @@ const VERSION: u8 = 5;
 const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 const ORDERS_START: usize = HEADER_BYTES + size_of::<u64>();
+/// Room for some small requests, or for the items that follow some replies.
+const USUAL_BYTES: usize = 512;
 /// Far more than a sender puts in a message. An item takes up to forty times its bytes once it is decoded.
 const ITEMS_MAX: usize = 1 << 17;
 
@@ -293,6 +295,7 @@ pub(crate) fn read_parts(message: &[u8]) -> Result<Vec<Part<'_>>, WireError> {
 /// Makes it a message of asks, if it is still empty.
 pub(crate) fn start_asks(message: &mut Vec<u8>, stream: usize) {
     if message.is_empty() {
+        message.reserve(USUAL_BYTES);
         message.extend([VERSION, 0, stream as u8]);
         message.resize(ORDERS_START, 0);
     }
@@ -305,7 +308,7 @@ pub(crate) fn set_lease(message: &mut [u8], end: Duration) {
 
 /// The start of a message of answers, to append replies to.
 pub(crate) fn start_answers(capacity: usize) -> Vec<u8> {
-    let mut message = Vec::with_capacity(capacity);
+    let mut message = Vec::with_capacity(capacity + USUAL_BYTES);
     message.extend([VERSION, 1, 0, 0, 0, 0, 0]);
     message
 }

@@ -177,8 +177,8 @@ impl Service {
     }
 
     /// A depot has been silent for longer than usual with a request outstanding, or is heard again.
-    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, now: Now) {
-        self.forwarder.handle_link_lull(peer, lull, now);
+    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, uptake: Uptake, now: Now) {
+        self.forwarder.handle_link_lull(peer, lull, uptake, now);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.

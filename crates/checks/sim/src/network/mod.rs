@@ -362,7 +362,7 @@ impl World {
             Kind::Lull => {
                 let lull = if self.has_working_link(cell, peer) { Lull::None } else { Lull::Long };
                 let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
-                self.process(cell).service.handle_link_lull(&name, lull, now);
+                self.process(cell).service.handle_link_lull(&name, lull, cellmesh_session::Uptake::AtOnce, now);
                 self.run_soon(cell, Task::Route);
                 (lull == Lull::Long).then(|| self.schedule(self.now + LULL_TIME, world::Event::Network(event)));
             }

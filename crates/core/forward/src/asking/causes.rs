@@ -271,7 +271,7 @@ impl<W: Work> Destinations<W> {
             places.iter().any(|place| causes.may_concern(place.stretch, now)) && job.work.follows_causes();
         let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Some(Vec::new()) };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
-        let [sure, guessed] = causes.sure_and_guessed(&link.shown.get(), &spans, request.session, now);
+        let [sure, guessed] = causes.sure_and_guessed(&link.shown, &spans, request.session, now);
         Some([sure, self.sound(guessed, (request, peer), routes, now)?].concat())
     }
 
@@ -286,7 +286,7 @@ impl<W: Work> Destinations<W> {
         let census = self.census.clone();
         let Some(link) = self.any_link(peer) else { return };
         for position in &job.positions {
-            let (shown, tag) = (link.shown.get(), table.tag_around(*position).span());
+            let (shown, tag) = (&link.shown, table.tag_around(*position).span());
             // Its own later writes may not have a copy yet.
             let over_tag = |known: Vector| vec![(tag.clone(), known.meet(&known.changed([dot])))].into();
             let least = shown.least(&tag);

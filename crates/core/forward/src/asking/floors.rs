@@ -73,10 +73,9 @@ impl Entries {
     #[inline]
     fn of(shown: &Knowledge, base: &Knowledge, stretch: Stretch) -> Self {
         let span = stretch.span();
-        match (shown.first_piece(&span), base.first_piece(&span)) {
-            ((one, shown), (other, base)) if one == span && other == span => {
-                Self::Even(stretch, shown.lacked_by(&base))
-            }
+        match (shown.even_over(&span), base.even_over(&span)) {
+            (Some(shown), Some(base)) => Self::Even(stretch, shown.lacked_by(base)),
+            (Some(shown), None) if base.stretch_count_over(&span) == 0 => Self::Even(stretch, shown.clone()),
             _ => Self::Uneven(shown.within(&span).beyond(base)),
         }
     }
@@ -251,7 +250,7 @@ impl Floors {
             Some(known @ Footing::MayLack(report)) if is_long || report == link.last_report => known,
             Some(Footing::Has) => Footing::Has,
             _ => {
-                let has_it = link.shown.get().covers_all(&self.base);
+                let has_it = link.shown.covers_all(&self.base);
                 let footing = if has_it { Footing::Has } else { Footing::MayLack(link.last_report) };
                 put(&mut self.footings, link.facts.id, footing);
                 footing
@@ -303,9 +302,9 @@ impl Floors {
         edition: u64,
         now: Duration,
     ) -> Option<SightingId> {
-        let (shown, link) = (link.shown.get(), link.facts.id);
+        let (shown, link) = (&link.shown, link.facts.id);
         let is_whole = shown.stretches_over(range.span()).nth(STRETCHES_MAX).is_none();
-        let known = Entries::of(&shown, &self.base, if is_whole { range } else { place.within(range) });
+        let known = Entries::of(shown, &self.base, if is_whole { range } else { place.within(range) });
         let extent = is_whole.then_some(present);
         if !(1..=DOTS_MAX).contains(&known.width()) || (place.is_wide && is_whole) {
             self.last_folded = if known.width() > 0 { Some((link, now)) } else { self.last_folded };
@@ -430,7 +429,7 @@ impl Floors {
             if next.link != id {
                 planted::count_chore(Chore::Weighing);
                 compared_count += 1;
-                if !next.known.lie_in(&link.shown.get()) {
+                if !next.known.lie_in(&link.shown) {
                     lack.compared_at = Some(link.last_report);
                     break;
                 }

@@ -12,6 +12,7 @@ use cellmesh_resp::Protocol;
 use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::fences::{self, DoubtId, Fence, Fences};
 use super::lease::Leases;
@@ -22,7 +23,7 @@ use super::place::Place;
 use super::session::{Course, Request};
 use super::soundings::Sounding;
 use super::standing::Health;
-use super::tally::{Report, Tally};
+use super::tally::Report;
 use crate::config::steering::{LATE, TURN};
 use crate::wire::{self, FlightId, Item, Order, QUICK_STREAMS};
 use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
@@ -59,7 +60,7 @@ pub(super) struct LinkForwarder<W> {
     pub facts: LinkFacts,
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
-    pub shown: Tally,
+    pub shown: Knowledge,
     /// The stamp of its last report.
     pub last_report: Stamp,
     /// For each range that has been told whole, up to which place in the peer's log.
@@ -94,7 +95,7 @@ pub(super) struct LinkForwarder<W> {
 #[derive(Default)]
 struct Draft {
     message: Vec<u8>,
-    requests: Vec<usize>,
+    requests: SmallVec<[usize; 8]>,
 }
 
 #[derive(Default)]
@@ -125,7 +126,7 @@ impl<W> LinkForwarder<W> {
     /// Notes that the peer's answers from now on may show this.
     #[inline]
     pub fn add_report(&mut self, report: &Report, stamp: Stamp) {
-        self.shown.add(report);
+        report.add_to(&mut self.shown);
         self.last_report = stamp;
         if let Report::Rise(range, _, lsn) = report {
             if self.dates.len() > DATES_MAX {
@@ -285,7 +286,7 @@ impl<W: Work> LinkForwarder<W> {
 
     /// Tells a stream what its requests in the stretch need.
     pub fn tell_need(&mut self, stream: usize, stretch: Stretch, need: &Knowledge, edition: u64) {
-        let (span, need) = (stretch.span(), need.beyond(&self.shown.get()));
+        let (span, need) = (stretch.span(), need.beyond(&self.shown));
         let floor = need.least(&span);
         let rest = need.beyond(&vec![(span.clone(), floor.clone())].into());
         self.push(stream, &Order::Need { stretch, floor, rest });

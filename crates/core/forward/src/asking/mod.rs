@@ -259,8 +259,8 @@ impl<W: Work> Forwarder<W> {
     }
 
     /// A depot has been silent for longer than usual with a request outstanding, or is heard again.
-    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, now: Now) {
-        self.handle_news((peer, News::Lull(lull)), Uptake::AtOnce, now).expect("only answers can be wrong");
+    pub fn handle_link_lull(&self, peer: &CellId, lull: Lull, uptake: Uptake, now: Now) {
+        self.handle_news((peer, News::Lull(lull)), uptake, now).expect("only answers can be wrong");
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.

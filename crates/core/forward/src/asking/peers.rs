@@ -292,7 +292,7 @@ impl<W: Work> Destinations<W> {
     /// All that the peer has reported of a span on its present link.
     pub fn reported(&self, peer: PeerIndex, span: &Span) -> Knowledge {
         let link = self[peer].link.as_ref().or(self[peer].silent_link.as_ref());
-        link.map(|link| link.shown.get().within(span)).unwrap_or_default()
+        link.map(|link| link.shown.within(span)).unwrap_or_default()
     }
 
     /// Notes that the peer's answers from now on may show this.

@@ -1,11 +1,10 @@
-//! Knowledge that rises with nearly every answer, and is read only when a route changes.
+//! Knowledge that rises with nearly every answer, and is read only when something is lost.
 //!
 //! Raising a [`Knowledge`] builds a vector anew. So the rises of whole ranges gather in a table, and go in when it is read.
 
-use std::cell::{Ref, RefCell};
 use std::collections::HashMap;
 
-use cellmesh_crdt::{Dot, Knowledge, Vector};
+use cellmesh_crdt::{Dot, Knowledge};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Lsn;
 
@@ -24,6 +23,14 @@ pub(super) enum Report {
 }
 
 impl Report {
+    #[inline]
+    pub fn add_to(&self, known: &mut Knowledge) {
+        match self {
+            Self::Rise(stretch, dots, _) => known.raise_by(&stretch.span(), dots),
+            Self::Pieces(pieces) => known.join(pieces),
+        }
+    }
+
     pub fn to_knowledge(&self) -> Knowledge {
         match self {
             Self::Rise(_, dots, _) if dots.is_empty() => Knowledge::default(),
@@ -35,8 +42,8 @@ impl Report {
 
 #[derive(Debug, Default)]
 pub(super) struct Tally {
-    known: RefCell<Knowledge>,
-    rises: RefCell<HashMap<Stretch, Vec<Dot>, foldhash::fast::FixedState>>,
+    known: Knowledge,
+    rises: HashMap<Stretch, Vec<Dot>, foldhash::fast::FixedState>,
 }
 
 impl Tally {
@@ -46,10 +53,9 @@ impl Tally {
             Report::Rise(_, dots, _) if dots.is_empty() => return,
             Report::Rise(stretch, dots, _) if dots.len() < DOTS_MAX => (*stretch, dots),
             // A range's first report has every actor.
-            Report::Rise(..) => return self.known.get_mut().join(&report.to_knowledge()),
-            Report::Pieces(pieces) => return self.known.get_mut().join(pieces),
+            _ => return report.add_to(&mut self.known),
         };
-        let gathered = self.rises.get_mut().entry(stretch).or_default();
+        let gathered = self.rises.entry(stretch).or_default();
         for dot in dots {
             match gathered.iter_mut().find(|known| known.actor == dot.actor) {
                 Some(known) => known.sequence = known.sequence.max(dot.sequence),
@@ -57,30 +63,16 @@ impl Tally {
             }
         }
         if gathered.len() >= DOTS_MAX {
-            self.known.get_mut().raise(&stretch.span(), &gathered.drain(..).collect());
+            self.known.raise_by(&stretch.span(), &std::mem::take(gathered));
         }
-        if self.rises.get_mut().len() > STRETCHES_MAX {
-            self.gather();
+        if self.rises.len() > STRETCHES_MAX {
+            self.get_mut();
         }
-    }
-
-    pub fn get(&self) -> Ref<'_, Knowledge> {
-        self.gather();
-        self.known.borrow()
     }
 
     pub fn get_mut(&mut self) -> &mut Knowledge {
-        self.gather();
-        self.known.get_mut()
-    }
-
-    /// Only [`Self::add`] makes rises, so there are none while the knowledge is being read.
-    fn gather(&self) {
-        let mut rises = self.rises.borrow_mut();
-        if !rises.is_empty() {
-            let mut known = self.known.borrow_mut();
-            rises.drain().for_each(|(stretch, dots)| known.raise(&stretch.span(), &Vector::from_iter(dots)));
-        }
+        self.rises.drain().for_each(|(stretch, dots)| self.known.raise_by(&stretch.span(), &dots));
+        &mut self.known
     }
 }
 
@@ -102,8 +94,8 @@ mod tests {
             let rise = Report::Rise(stretch, dots.collect(), Lsn(step));
             expected.join(&rise.to_knowledge());
             tally.add(&if step % 100 == 0 { Report::Pieces(rise.to_knowledge()) } else { rise });
-            assert!(step % 2500 != 1 || *tally.get() == expected, "after {step} reports");
+            assert!(step % 2500 != 1 || *tally.get_mut() == expected, "after {step} reports");
         }
-        assert!(*tally.get() == expected);
+        assert!(*tally.get_mut() == expected);
     }
 }

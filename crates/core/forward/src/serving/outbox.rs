@@ -18,6 +18,9 @@ const ANSWERS_MAX: usize = 128;
 const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const UNSENT_BYTES_MAX: usize = 1 << 20;
 
+/// A message with less than four times this room is not worth copying into a smaller one.
+const SPARE_BYTES_FREE: usize = 2 << 10;
+
 const WAITING_SESSIONS_FEW: usize = 1024;
 
 /// The answers of one turn.
@@ -202,7 +205,7 @@ impl Outbox {
                 wire::push(&mut message, &Item::Answer(number, answer));
             }
             self.answer_bytes = message.len() / count;
-            if message.capacity() / 4 > message.len() {
+            if message.capacity() / 4 > message.len().max(SPARE_BYTES_FREE) {
                 message.shrink_to_fit();
             }
             self.unsent_bytes += message.len();

@@ -17,7 +17,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Chore};
-use cellmesh_crdt::{Blob, CellId, Now, Position, Spans, Tier};
+use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_replica::Lsn;
@@ -455,10 +455,12 @@ impl Home {
                     _ => {}
                 }
                 let as_of = (!was_fetched && !is_fetched()).then_some(ran.lsn);
+                let is_needed = |need: &Knowledge| ran.positions.iter().any(|at| need.has_any_at(*at));
+                let is_doubted = self.inbox.need(asked.stream).is_some_and(is_needed) || !asked.causes.is_empty();
                 let batch = self.outbox.batch_for(batches, session, as_of.filter(|_| ran.dot.is_none()));
                 let batch =
                     add(executor, (batch, run.number), (ran, as_of), |reply, message| reply.write(protocol, message));
-                batch.is_doubted |= self.inbox.need(asked.stream).is_some() || !asked.causes.is_empty();
+                batch.is_doubted |= is_doubted;
                 if as_of.is_some() {
                     return Ok(());
                 }

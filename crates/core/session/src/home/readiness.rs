@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, V
 use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
 use cellmesh_map::Stretch;
 
-use crate::connection::ReadMode;
+use crate::connection::{ReadMode, Reads};
 use crate::leaders::WITH_A_LOST_LEADER;
 use crate::work::{Executor, Stop, Work};
 
@@ -82,7 +82,9 @@ pub(super) fn check(
     {
         return Readiness::Never(Stop::NotServed);
     }
-    let freshness = reads().poll(executor, (reader, asked.arrived_at), waker, now);
+    // Its keys need not be parsed a second time.
+    let reads = if let Work::Read(_, mode) = &run.work { Reads { keys: keys.clone(), mode: *mode } } else { reads() };
+    let freshness = reads.poll(executor, (reader, asked.arrived_at), waker, now);
     let is_strict =
         matches!(&run.work, Work::Scan(it) if it.is_strict) || matches!(&run.work, Work::Search(it) if it.is_strict);
     let is_backlog = |dot: Dot| run.is_spared && !is_strict && dot.actor.is_of(peer);

@@ -84,9 +84,14 @@ impl Executor {
 
     /// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.
     pub fn poll_cover(&self, key: &[u8], need: &Knowledge, reader: u64, waker: &Waker, now: Now) -> bool {
-        let span = Border::around_key(Position::of(key), key);
+        let position = Position::of(key);
+        if !need.has_any_at(position) {
+            return true;
+        }
+        let span = Border::around_key(position, key);
         let need = need.within(&span);
-        if need.stretch_count() == 0 {
+        // What is published mostly has it, and takes no lock that merges hold.
+        if self.replica.published().knowledge.covers_all(&need) {
             return true;
         }
         let (fetched, known) = (self.ahead.knowledge_of(key).least(&span), self.replica.latest(&span).0);

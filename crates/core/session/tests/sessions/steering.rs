@@ -212,10 +212,20 @@ fn a_moment_of_silence_does_not_let_an_increment_go_to_a_second_home() {
     world.send(first, "INCR {t}new");
     world.pass(STEP * 6);
     assert_eq!(world.run_at(other, "GET {t}new"), "1");
-    world[depot].service.handle_link_lull(&other.into(), Lull::Short, world.clock(depot));
+    world[depot].service.handle_link_lull(
+        &other.into(),
+        Lull::Short,
+        cellmesh_session::Uptake::AtOnce,
+        world.clock(depot),
+    );
     world.send(second, "INCR {t}new");
     world.pass(STEP * 2);
-    world[depot].service.handle_link_lull(&other.into(), Lull::None, world.clock(depot));
+    world[depot].service.handle_link_lull(
+        &other.into(),
+        Lull::None,
+        cellmesh_session::Uptake::AtOnce,
+        world.clock(depot),
+    );
     assert_eq!(world.receive(first, 1), "1");
     world.replicate(other, server);
     assert_eq!(world.receive(second, 1), "2");

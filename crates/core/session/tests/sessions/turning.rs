@@ -176,7 +176,7 @@ fn freeze_a_depots_server() -> (World, &'static str, &'static str) {
 }
 
 fn lull(world: &World, depot: &str, server: &str, lull: Lull) {
-    world[depot].service.handle_link_lull(&server.into(), lull, world.clock(depot));
+    world[depot].service.handle_link_lull(&server.into(), lull, cellmesh_session::Uptake::AtOnce, world.clock(depot));
 }
 
 #[test]

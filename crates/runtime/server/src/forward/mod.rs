@@ -156,11 +156,14 @@ impl Forwarding {
         self.beat.next(instant).map(|(at, _)| now.uptime + (at - instant))
     }
 
+    fn uptake(&self, now: Now) -> Uptake {
+        if self.next_beat(now).is_some() { Uptake::Later } else { Uptake::AtOnce }
+    }
+
     fn take(&self, link: &Link, message: Bytes) -> anyhow::Result<()> {
         let answer = |message: &[u8]| {
             let now = self.clock.now();
-            let uptake = if self.next_beat(now).is_some() { Uptake::Later } else { Uptake::AtOnce };
-            Ok(self.service.handle_answers(link.peer(), message, uptake, now)?)
+            Ok(self.service.handle_answers(link.peer(), message, self.uptake(now), now)?)
         };
         let stream = match Direction::of(&message)? {
             Direction::Asks(stream) => stream,
@@ -211,7 +214,8 @@ impl Handler for Forwarding {
             Contact::Late => Lull::Short,
             Contact::Quiet | Contact::Stalled => Lull::Long,
         };
-        self.service.handle_link_lull(link.peer(), lull, self.clock.now());
+        let now = self.clock.now();
+        self.service.handle_link_lull(link.peer(), lull, self.uptake(now), now);
     }
 
     fn stall_changed(&self, link: &Link) {

@@ -120,7 +120,7 @@ impl<W: Work> Router<W> {
         self.peers.false_alarms.add(silence, now);
         if let Some(link) = self.peers[peer].silent_link.take() {
             // It will not report again what was taken for lost meanwhile.
-            self.peers.record(peer, link.shown.get().clone());
+            self.peers.record(peer, link.shown.clone());
             self.start_using(peer, link, now);
         }
         self.sessions.look(&mut self.peers, now);

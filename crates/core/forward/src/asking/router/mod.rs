@@ -435,7 +435,7 @@ impl<W: Work> Router<W> {
     /// What a write that changed nothing rests on. It may be the second try of one whose answer was lost.
     fn last_writes_of(&mut self, peer: PeerIndex, Job { work, positions, .. }: &Job<W>) -> Option<Written> {
         let link = self.peers.any_link(peer)?;
-        let known = positions.iter().map(|at| link.shown.get().most(&around(*at))).reduce(|all, one| all.join(&one))?;
+        let known = positions.iter().map(|at| link.shown.most(&around(*at))).reduce(|all, one| all.join(&one))?;
         let suspects = Vec::from_iter(positions.iter().flat_map(|at| self.peers.census.suspects_at(*at)));
         let writers = || [&self.peers[peer].name].into_iter().chain(&suspects);
         let dots = known.dots().filter_map(|dot| Some((writers().find(|it| dot.actor.is_of(it))?.clone(), dot)));
