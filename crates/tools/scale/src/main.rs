@@ -5,6 +5,7 @@ mod bystanders;
 mod churn;
 mod core_split;
 mod counters;
+mod forwarding;
 mod gauges;
 mod homecoming;
 mod hot_counter;
@@ -70,6 +71,8 @@ enum Case {
     },
     /// The CPU time that a request costs the cluster
     Cost,
+    /// The same for the relief mix, among depots that are milliseconds apart. Try `--core 12 --rate 20000`
+    Forwarding(forwarding::Forwarding),
     /// Every field cell increments one counter: latency, link bytes, and how soon all have the total
     HotCounter(hot_counter::HotCounter),
     /// A cell that holds much returns with few changes, after a move and restarts. It has a cluster of its own
@@ -109,7 +112,7 @@ async fn main() -> Result<()> {
     }));
     let shapes_links = matches!(&options.case, Case::HotCounter(case) if case.shapes_links());
     ensure!(!shapes_links || options.hosts.is_empty(), "shape the links between hosts yourself");
-    let cuts_links = matches!(options.case, Case::CoreSplit(_));
+    let cuts_links = matches!(options.case, Case::CoreSplit(_) | Case::Forwarding(_));
     let route =
         |cell: CellPlan| if cuts_links || (shapes_links && cell.tier == Tier::Field) { cell } else { direct(cell) };
     plan.cells = plan.cells.into_iter().map(route).collect();
@@ -138,6 +141,7 @@ async fn main() -> Result<()> {
                         | Case::Bystanders { .. }
                         | Case::LongMerge(_)
                         | Case::CoreSplit(_)
+                        | Case::Forwarding(_)
                         | Case::Straggler(_)
                 ),
                 "this case starts cells, so it cannot use --hosts"
@@ -159,6 +163,7 @@ async fn main() -> Result<()> {
         Case::LongMerge(case) => case.measure(&cluster).await,
         Case::CoreSplit(case) => case.measure(&cluster, options.rate).await,
         Case::Straggler(case) => case.measure(&cluster).await,
+        Case::Forwarding(case) => case.measure(&cluster, options.rate).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }
