@@ -43,7 +43,7 @@ pub(crate) mod steering {
     };
 }
 
-/// The durations that tests and settings may change. None of them decides what an answer shows.
+/// The durations and counts that tests and settings may change. None of them decides what an answer shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// How long a reply may wait for other cells. A session whose client may soon send it again has less.
@@ -67,6 +67,8 @@ pub struct Config {
     pub disk_wait: Duration,
     /// How long a link is kept after the last request.
     pub link_idle_max: Duration,
+    /// This many requests in a row take one of a link's streams, and so share messages, reports and waits for the home's log.
+    pub requests_per_stream: usize,
 }
 
 impl Config {
@@ -98,6 +100,7 @@ impl Default for Config {
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),
             link_idle_max: Duration::from_secs(60),
+            requests_per_stream: 256,
         }
     }
 }

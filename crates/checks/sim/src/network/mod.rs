@@ -79,7 +79,8 @@ pub struct Network {
     pub carried: BTreeMap<(usize, usize), usize>,
     /// Those of reading ahead, over all links.
     pub fetch_bytes: usize,
-    pub(crate) bytes_sent: usize,
+    /// The bytes of all messages so far.
+    pub bytes_sent: usize,
     messages_sent: [usize; SimLane::COUNT],
     connections: u64,
 }

@@ -68,6 +68,9 @@ pub fn play(script: &Script, traces: bool) -> u64 {
     let mut world = shape.world(traces);
     world.trace(format_args!("TALK"));
     world.limits.parts_streams = true;
+    if script.seed % 2 == 1 {
+        world.limits.session.forward.requests_per_stream = 3;
+    }
     world.all().for_each(|cell| world.start(cell));
     world.run_for(Duration::from_secs(4));
     let mut talk = Talk::new(world, script.seed);

@@ -155,3 +155,21 @@ impl Flight {
         self.legs.iter_mut().find(|leg| leg.peer == peer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leg_changes_its_stream_only_while_none_of_it_is_under_way() {
+        let (mut flight, mut last_id) = (Flight::default(), 0);
+        let mut send = |flight: &mut Flight, peer, filled| flight.join((peer, None, filled), false, &mut last_id).0;
+        assert_eq!([(1, 0), (2, 1), (1, 2)].map(|(peer, filled)| send(&mut flight, peer, filled)), [0, 1, 0]);
+        flight.land(2, false);
+        assert_eq!([send(&mut flight, 1, 3), send(&mut flight, 2, 3)], [0, 3]);
+        // Its replica may still have what was given up with the withdrawal.
+        flight.withdraw_from(2);
+        flight.land(2, false);
+        assert_eq!(send(&mut flight, 2, 1), 3);
+    }
+}

@@ -40,9 +40,6 @@ const DATES_MAX: usize = 4096;
 /// A replica starts no request until all of its message has come, and the replies of a long pipeline must keep coming.
 const MESSAGE_BYTES_ENOUGH: usize = 16 << 10;
 
-/// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
-const REQUESTS_PER_STREAM_TURN: usize = 256;
-
 /// What the driver knows of a link that has come up.
 #[derive(Clone, Debug)]
 pub struct LinkFacts {
@@ -184,8 +181,8 @@ impl<W: Work> LinkForwarder<W> {
 
     /// The stream that requests take now if they are free to.
     #[inline]
-    pub fn filled_stream(&self) -> usize {
-        self.request_count / REQUESTS_PER_STREAM_TURN % QUICK_STREAMS
+    pub fn filled_stream(&self, config: &Config) -> usize {
+        self.request_count / config.requests_per_stream % QUICK_STREAMS
     }
 
     /// Has a stream's next writes get a later time than this.

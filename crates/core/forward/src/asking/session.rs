@@ -385,7 +385,7 @@ impl<W: Work> Session<W> {
             request.due_at = request.due_at.max(self.renewed_due_at(peers));
         }
         let flight = &mut self.flight;
-        let filled = peers[peer].link.as_ref().expect("a way has a link").filled_stream();
+        let filled = peers[peer].link.as_ref().expect("a way has a link").filled_stream(&peers.config);
         let (stream, leg) = flight.join((peer, bound_stream, filled), request.may_run_twice(), &mut self.last_leg_id);
         (request.peer, request.course) = (peer, course);
         self.sides.add(&request, &reach, peer);

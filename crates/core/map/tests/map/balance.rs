@@ -94,6 +94,19 @@ fn a_hot_tag_is_spread_over_forty_cells_in_a_few_steps() {
 }
 
 #[test]
+fn cooling_a_few_cells_leaves_each_team_its_copies() {
+    let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 300, 20)].concat(), bytes: GIB };
+    let mut map = formed(3, (0..39).map(core));
+    let lacks_a_team = |map: &Map| {
+        let teams = |slot: &Slot| std::collections::BTreeSet::from_iter(slot.homes.iter().map(|it| map.team_of(it)));
+        map.slots().filter(|slot| teams(slot).len() < 3).count()
+    };
+    assert_eq!(lacks_a_team(&map), 0);
+    assert!(!load.balance(&mut map).is_empty() && load.skew(&map) <= 1.2);
+    assert_eq!(lacks_a_team(&map), 0);
+}
+
+#[test]
 fn a_tag_on_which_multi_has_run_stays_whole() {
     let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
     let (mut map, tag) = (formed(3, (0..10).map(core)), Position::of_tag(b"hot"));

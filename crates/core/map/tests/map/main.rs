@@ -7,6 +7,7 @@ mod changes;
 mod diffs;
 mod forgetting;
 mod recall;
+mod teams;
 mod unjoined;
 
 use cellmesh_crdt::{CellId, Tier};

@@ -207,12 +207,7 @@ fn core_cells_forward_evenly_and_in_a_large_cluster_mostly_to_their_team() {
                 *served.entry(server).or_insert(0) += 1;
             }
         }
-        eprintln!(
-            "{count} {} {:?}",
-            within_team as f64 / (count * map.slots().len()) as f64,
-            served.values().max().map(|m| *m as f64 / map.slots().len() as f64)
-        );
         assert!(served.values().all(|slots| slots * 100 <= map.slots().len() * 115), "{served:?}");
-        assert!(count < 40 || within_team * 100 >= count * map.slots().len() * 90, "{within_team} of {count}");
+        assert!(count < 16 || within_team * 100 >= count * map.slots().len() * 96, "{within_team} of {count}");
     }
 }

@@ -264,3 +264,18 @@ fn no_write_is_steered_to_a_home_that_says_that_it_is_slower_still() {
     world.pass(LATE / 4);
     assert_eq!([world.run_at(depot, "INCR {t}new"), world.run_at(other, "GET {t}new")], ["1", "nil"]);
 }
+
+#[test]
+fn a_read_of_a_key_that_has_not_changed_takes_no_report() {
+    let (mut world, [depot, server, _]) = settle();
+    let client = world.connect(depot);
+    let bytes_of = |world: &mut World, key: &str| {
+        let before = world.sim.network.bytes_sent;
+        assert_eq!(world.run(client, &format!("GET {key}")), "1");
+        world.sim.network.bytes_sent - before
+    };
+    let usual = bytes_of(&mut world, "{t}old");
+    assert_eq!(world.run_at(server, "INCR {t}new"), "1");
+    assert_eq!(bytes_of(&mut world, "{t}old"), usual);
+    assert!(bytes_of(&mut world, "{t}new") > usual + 16);
+}
