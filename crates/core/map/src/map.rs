@@ -39,6 +39,9 @@ pub type SlotId = u32;
 /// The most core cells that vote on the map.
 pub const VOTERS_MAX: usize = 5;
 
+/// What each step of the operator's priority adds in [`Map::send_order`].
+pub const RANKS_PER_PRIORITY: i64 = 32;
+
 /// Differs from cluster to cluster, so that cells of different clusters never mix their data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -147,7 +150,6 @@ impl Map {
     /// The operator's priority decides. At equal priority, what more field cells hold goes first: they can only start
     /// to download it once it is uploaded, and their links would idle meanwhile.
     pub fn send_order(&self) -> Vec<(Span, i64)> {
-        const RANKS_PER_PRIORITY: i64 = 32;
         let mut order = Vec::new();
         for range in self.ranges() {
             let holders = range.members().len() - range.homes().len();

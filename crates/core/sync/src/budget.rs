@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
 use crate::send::{Crowds, Deliveries, Passing, Respite};
-use crate::{Background, Config, Repair, Spool};
+use crate::{Background, Backlog, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
@@ -34,6 +34,8 @@ pub struct Budget {
     /// Until when the cell counts as merging one.
     merges_backlog_until: Mutex<Duration>,
     crowds: Mutex<Crowds>,
+    /// What the core still has to send on each of a field cell's links.
+    downloads: Mutex<Vec<Backlog>>,
     /// The repairs that the driver has yet to hear of, and the number of all.
     repairs: Mutex<Vec<Repair>>,
     repair_count: AtomicUsize,
@@ -62,6 +64,7 @@ impl Budget {
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
             crowds: Mutex::default(),
+            downloads: Mutex::default(),
             repairs: Mutex::default(),
             repair_count: AtomicUsize::new(0),
         })
@@ -91,6 +94,7 @@ pub(crate) struct Share {
     passing: Option<Passing>,
     is_lagging: bool,
     live_source: Option<Source>,
+    download: Option<Backlog>,
 }
 
 impl Share {
@@ -100,7 +104,15 @@ impl Share {
     }
 
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false, pressing: None, passing: None, is_lagging: false, live_source: None }
+        Self {
+            budget,
+            busy: false,
+            pressing: None,
+            passing: None,
+            is_lagging: false,
+            live_source: None,
+            download: None,
+        }
     }
 
     /// Only halves with a backlog divide the budget.
@@ -157,6 +169,14 @@ impl Share {
 
     pub fn crowds(&self) -> MutexGuard<'_, Crowds> {
         self.budget.crowds.lock()
+    }
+
+    pub fn set_download(&mut self, backlog: Option<Backlog>) {
+        replace_entry(&self.budget.downloads, &mut self.download, backlog);
+    }
+
+    pub fn downloads(&self) -> MutexGuard<'_, Vec<Backlog>> {
+        self.budget.downloads.lock()
     }
 
     pub fn set_lagging(&mut self, is_lagging: bool) {
@@ -228,6 +248,7 @@ impl Drop for Share {
         self.set_passing(None);
         self.set_lagging(false);
         self.set_live_source(None);
+        self.set_download(None);
     }
 }
 

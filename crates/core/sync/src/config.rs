@@ -7,7 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Closing, Span, Tier, Vector};
 use cellmesh_replica::Replica;
 
-use crate::Malformed;
+use crate::{Malformed, Rationing};
 
 /// The limits and timings of a link.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct Config {
     pub is_to_holder: bool,
     /// When such links share a window.
     pub sharing: Sharing,
+    /// When a field cell keeps their busy ranges to a share of its line.
+    pub rationing: Rationing,
     /// Whether the peer is a field cell, which may be stolen.
     pub is_from_field: bool,
     /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
@@ -90,6 +92,7 @@ impl Default for Config {
             shares_line: false,
             is_to_holder: false,
             sharing: Sharing { links_min: 4, window_bytes_min: 64 << 10, repeated_share_max: 0.125 },
+            rationing: Rationing::default(),
             is_in_core: false,
             is_from_field: false,
             keeps_transactions_whole: false,

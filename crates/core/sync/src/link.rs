@@ -389,6 +389,8 @@ impl LinkSync {
                 return Ok(None);
             }
             ToSender::HoldWriters(..) => return Ok(None),
+            ToSender::Ration(rate) if !self.config.is_in_core => send::Event::Ration(rate),
+            ToSender::Ration(_) => return Err(Malformed("only a field cell may ration its line")),
             ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
             ToSender::Ack { batches, credit_bytes, staged } => {
                 peer.handle_ack(batches, credit_bytes, &span_set(staged.clone()))?;

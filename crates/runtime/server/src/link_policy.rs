@@ -12,6 +12,9 @@ use crate::storage::Gaps;
 /// How long a core cell's beats take to grow to the time between steady windows.
 const CORE_GROWING_TIME: Duration = Duration::from_millis(250);
 
+// A range that the operator has raised is never rationed.
+const _: () = assert!(cellmesh_sync::UNRATIONED_PRIORITY == cellmesh_map::RANKS_PER_PRIORITY);
+
 #[derive(Default, PartialEq)]
 pub(crate) struct LinkPolicy {
     priorities: Vec<(Span, i64)>,

@@ -23,7 +23,7 @@ const TIMINGS: u64 = 16;
 const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 18] = [
+const PROBES: [&str; 19] = [
     "a piece is filled",
     "fill: a giver loses its task",
     "fill: receipts come ahead of rows",
@@ -42,6 +42,7 @@ const PROBES: [&str; 18] = [
     "mesh: took a new actor after a drop",
     "mesh: a mark showed an old disk",
     "sync: a link took a shared window",
+    "sync: a span rested on a full line",
 ];
 
 #[test]

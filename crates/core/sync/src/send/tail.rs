@@ -15,7 +15,7 @@ use rangemap::RangeMap;
 use super::aside::Aside;
 use super::crowd::SharedWindow;
 use super::deferred::{Deferrals, Deferred, Kind, Waiting};
-use super::queue::{Cutting, Queue};
+use super::queue::{Cutting, Mark, Queue};
 use super::swept::{Bulk, Forgotten};
 use super::traffic::Taken;
 use super::window::Window;
@@ -23,6 +23,8 @@ use crate::budget::Share;
 use crate::far_end::FarEnd;
 use crate::spans::{Priorities, entries_within, is_inside_key};
 use crate::{Config, weight};
+
+type WindowsBySpan = BTreeMap<(Border, Border), Vec<Arc<SharedWindow>>>;
 
 pub(super) struct Tail {
     source: Source,
@@ -149,6 +151,21 @@ impl Tail {
 
     pub fn close_window(&mut self) {
         self.close_window_over(&RING);
+    }
+
+    pub fn close_window_except(&mut self, resting: &Spans) {
+        resting.gaps(&RING).for_each(|span| self.close_window_over(&span));
+    }
+
+    /// About what each followed span's windows will take on the wire, of those that were queued since the mark.
+    pub fn window_bytes_since(&self, mark: &Mark, bytes_per_weight: f64) -> Vec<(Span, usize)> {
+        let mut sums = BTreeMap::<&Border, (Span, usize)>::new();
+        for (span, bytes) in self.queue.windows_since(mark, bytes_per_weight) {
+            if let Some((followed, _)) = self.cursors.get_key_value(&span.start) {
+                sums.entry(&followed.start).or_insert_with(|| (followed.clone(), 0)).1 += bytes;
+            }
+        }
+        sums.into_values().collect()
     }
 
     fn close_window_over(&mut self, span: &Span) {
@@ -338,15 +355,20 @@ impl Tail {
     }
 
     /// Queues the windows of each span's crowd, and adds what they do not serve to the link's own. Unless it is urgent,
-    /// what came after the last of them waits for the next.
+    /// what came after the last of them waits for the next. So does all of a resting span, for as long as there is room.
     pub fn close_deferred(
         &mut self,
-        crowds: &BTreeMap<(Border, Border), Vec<Arc<SharedWindow>>>,
+        (crowds, resting): (&WindowsBySpan, &Spans),
         is_urgent: bool,
         wire_bytes_max: usize,
         config: &Config,
     ) {
         for mut deferred in self.deferred.take(&RING) {
+            if resting.overlaps(&deferred.span) {
+                probe!("sync: a span rested on a full line");
+                self.deferred.put_back(Deferred { is_in_crowd: false, ..deferred });
+                continue;
+            }
             let (span, end) = (deferred.span.clone(), deferred.positions().end);
             let windows = crowds.get(&(span.start.clone(), span.end.clone()));
             let windows = windows.filter(|windows| windows.iter().all(|window| window.positions.end <= end));

@@ -24,7 +24,7 @@ pub(super) struct WindowTimer {
 }
 
 /// The first multiple of the gap after this time.
-pub(super) fn next_tick(time: Duration, gap: Duration) -> Duration {
+pub(crate) fn next_tick(time: Duration, gap: Duration) -> Duration {
     time + gap - Duration::from_nanos((time.as_nanos() % gap.as_nanos().max(1)) as u64)
 }
 

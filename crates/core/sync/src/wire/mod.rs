@@ -280,6 +280,8 @@ pub(crate) enum ToSender {
     Transactions(#[serde(with = "Packed")] Knowledge),
     /// Pieces of some keys have left my stage, and I durably know this much of those now.
     Shown(#[serde(with = "Packed")] Knowledge),
+    /// Backlogs fill my line, so keep each span's windows to these bytes a second. Zero ends that. Only a field cell says so.
+    Ration(u64),
 }
 
 /// How far one sender has got with a key that the receiver has staged.

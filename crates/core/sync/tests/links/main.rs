@@ -20,6 +20,7 @@ mod old_values;
 mod order;
 mod oversize;
 mod patches;
+mod rations;
 mod receipts;
 mod recovery;
 mod resets;
