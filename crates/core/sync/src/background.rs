@@ -16,6 +16,11 @@ pub trait Background: Send + Sync {
 
     /// How many times as long as they ran recent jobs took, with their waits for a processor.
     fn slowdown(&self) -> f32;
+
+    /// How many processors the cell can spare for packing backlogs harder than it must.
+    fn processors(&self) -> f64 {
+        f64::INFINITY
+    }
 }
 
 /// For a driver with no threads to spare.

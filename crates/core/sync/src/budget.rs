@@ -11,7 +11,7 @@ use cellmesh_replica::{Lsn, Source};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
-use crate::send::{Crowds, Deliveries, Passing, Respite};
+use crate::send::{Crowds, Deliveries, Packing, Passing, Respite};
 use crate::{Background, Backlog, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
@@ -34,6 +34,8 @@ pub struct Budget {
     /// Until when the cell counts as merging one.
     merges_backlog_until: Mutex<Duration>,
     crowds: Mutex<Crowds>,
+    /// The links that pack a backlog.
+    packings: Mutex<Vec<Packing>>,
     /// What the core still has to send on each of a field cell's links.
     downloads: Mutex<Vec<Backlog>>,
     /// The repairs that the driver has yet to hear of, and the number of all.
@@ -64,6 +66,7 @@ impl Budget {
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
             crowds: Mutex::default(),
+            packings: Mutex::default(),
             downloads: Mutex::default(),
             repairs: Mutex::default(),
             repair_count: AtomicUsize::new(0),
@@ -95,6 +98,7 @@ pub(crate) struct Share {
     is_lagging: bool,
     live_source: Option<Source>,
     download: Option<Backlog>,
+    packing: Option<Packing>,
 }
 
 impl Share {
@@ -112,6 +116,7 @@ impl Share {
             is_lagging: false,
             live_source: None,
             download: None,
+            packing: None,
         }
     }
 
@@ -131,6 +136,16 @@ impl Share {
 
     pub fn slowdown(&self) -> f32 {
         self.budget.background.slowdown()
+    }
+
+    pub fn set_packing(&mut self, packing: Option<Packing>) {
+        replace_entry(&self.budget.packings, &mut self.packing, packing);
+    }
+
+    /// The processors that this half's packing may take.
+    pub fn processors(&self) -> f64 {
+        let spare = self.budget.background.processors();
+        self.packing.map_or(spare, |own| own.part_of(spare, &self.budget.packings.lock()))
     }
 
     pub fn is_busy(&self) -> bool {
@@ -249,6 +264,7 @@ impl Drop for Share {
         self.set_lagging(false);
         self.set_live_source(None);
         self.set_download(None);
+        self.set_packing(None);
     }
 }
 

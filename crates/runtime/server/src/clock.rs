@@ -67,12 +67,17 @@ pub(crate) fn boot_id() -> String {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
-/// Unlike an [`Instant`], this goes on while the machine sleeps, as other cells' clocks do. Leases rest on that.
 /// How long the calling thread has run.
 pub(crate) fn processor_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
+/// The same for all the process's threads.
+pub(crate) fn process_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
+}
+
+/// Unlike an [`Instant`], this goes on while the machine sleeps, as other cells' clocks do. Leases rest on that.
 fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("the time since the machine started is not negative")
 }

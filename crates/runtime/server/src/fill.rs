@@ -47,7 +47,7 @@ impl Filler {
             syncer: syncer.clone(),
             clock,
             runtime: Handle::current(),
-            threads: NiceThreads::new(config.pieces_at_once),
+            threads: NiceThreads::new(config.pieces_at_once, options.threads),
             ends: Mutex::default(),
         }));
         network.add_handler(&[Lane::Fill], Arc::new(filler.clone()));

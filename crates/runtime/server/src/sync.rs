@@ -102,7 +102,7 @@ impl Syncer {
         let (tier, turns) = (network.identity().tier, (options.threads / 2).max(2));
         // A sending turn may have two jobs. A field cell has few links, however many cores its machine has.
         let background_threads = options.threads.clamp(2, if tier == Tier::Core { 3 * turns } else { 4 });
-        let background = NiceThreads::new(background_threads);
+        let background = NiceThreads::new(background_threads, options.threads);
         let shared = Arc::new(Shared {
             storage,
             clock,

@@ -3,6 +3,8 @@
 //! Each byte saved shortens the merge, so the effort rises until packing takes half the time, with its waits for a
 //! processor. It falls when the link has room though the sender never rests, and at once if the cell is short of processors.
 //!
+//! A cell's links share the processors that it can spare, and the thinnest have the first claim: there a processor second saves most time.
+//!
 //! The model takes as long to unpack as to pack, so it is not used while the receiver is the limit.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
@@ -40,6 +42,13 @@ const CALM_AFTER: Duration = Duration::from_secs(10);
 const SLOWDOWN_SHORT: f32 = 3.0;
 /// zstd's harder efforts save a tenth of the bytes for five times the time, so such a cell keeps them for far slower links.
 const SHORT_RATE_FACTOR: f64 = 4.0;
+/// The model saves a third of the bytes, so waits for a processor count against it only up to this factor. Light jobs wait as long as
+/// heavy ones, and so would seem too slowed for ever. A sender that cannot keep up shows that by leaving its link room.
+const MODEL_SLOWDOWN_MAX: f64 = 2.0;
+/// The processors that an effort takes at its rate in the ladder.
+const LADDER_PROCESSORS: f64 = 0.5;
+/// Links whose rates are within this factor of each other get equal shares.
+const ALIKE_RATE_FACTOR: f64 = 2.0;
 /// The first batch of any backlog finds the link dry.
 const DRY_BATCHES_MAX: u32 = 1;
 /// The strongest effort takes this much more memory than the others.
@@ -96,6 +105,25 @@ pub(super) struct Means {
     pub slowdown: f32,
     /// The memory that this half of the link may use.
     pub bytes: usize,
+    /// The processors that its packing may take.
+    pub processors: f64,
+}
+
+/// What one link's packing takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Packing {
+    bytes_per_second: f64,
+    processors: f64,
+}
+
+impl Packing {
+    /// Its part of the processors that all these links have together. It must be among them.
+    pub fn part_of(self, processors: f64, all: &[Self]) -> f64 {
+        let rates = self.bytes_per_second / ALIKE_RATE_FACTOR..=self.bytes_per_second * ALIKE_RATE_FACTOR;
+        let taken: f64 = all.iter().filter(|it| it.bytes_per_second < *rates.start()).map(|it| it.processors).sum();
+        let alike_count = all.iter().filter(|it| rates.contains(&it.bytes_per_second)).count();
+        (processors - taken).max(0.0) / alike_count.max(1) as f64
+    }
 }
 
 impl Means {
@@ -105,11 +133,12 @@ impl Means {
 
     /// The strongest effort that keeps up with this rate.
     fn effort_for(self, bytes_per_second: f64) -> Effort {
-        let rate = bytes_per_second * f64::from(self.slowdown);
-        match strongest_for(rate) {
+        let slowdown = f64::from(self.slowdown);
+        let slowed_by = |factor: f64| strongest_for(bytes_per_second * factor.max(LADDER_PROCESSORS / self.processors));
+        match slowed_by(slowdown.min(MODEL_SLOWDOWN_MAX)) {
             Effort::Strongest if self.bytes >= STRONGEST_BYTES => Effort::Strongest,
-            _ if self.is_short() => strongest_for(rate * SHORT_RATE_FACTOR).clamp(Effort::Light, Effort::Strong),
-            effort => effort.clamp(Effort::Light, Effort::Strong),
+            _ if self.is_short() => slowed_by(slowdown * SHORT_RATE_FACTOR).clamp(Effort::Light, Effort::Strong),
+            _ => slowed_by(slowdown).clamp(Effort::Light, Effort::Strong),
         }
     }
 }
@@ -146,6 +175,13 @@ impl Level {
         self.effort
     }
 
+    /// What the last period's rate takes at the present effort.
+    pub fn packing(&self) -> Option<Packing> {
+        let (_, bytes_per_second) = self.last_period?;
+        let (_, limit) = LADDER.into_iter().find(|(effort, _)| *effort == self.effort)?;
+        Some(Packing { bytes_per_second, processors: LADDER_PROCESSORS * bytes_per_second / limit })
+    }
+
     /// Notes what waits in the network. Right after a batch, only what is older shows that the link was still busy.
     pub fn note_path(&mut self, Path { queued_bytes, round_trip, bytes_per_second }: Path, now: Duration) {
         (self.round_trip, self.is_dry, self.best_rate) = (round_trip, queued_bytes == 0, bytes_per_second as f64);
@@ -178,7 +214,7 @@ impl Level {
             self.effort = self.effort.min(Effort::Strong);
         }
         // Its rate is then low for want of processors, and must not be taken for that of a slow link.
-        if backlog.is_some_and(|means| self.is_starved(means)) {
+        if self.effort != Effort::Strongest && backlog.is_some_and(|means| self.is_starved(means)) {
             self.effort = self.effort.min(if self.bytes_are_dear { Effort::Light } else { Effort::Lightest });
         }
     }
@@ -261,7 +297,7 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(10);
-    const AMPLE: Means = Means { slowdown: 1.0, bytes: usize::MAX };
+    const AMPLE: Means = Means { slowdown: 1.0, bytes: usize::MAX, processors: 8.0 };
 
     /// What holds a backlog back.
     #[derive(Clone, Copy, PartialEq)]
@@ -310,7 +346,8 @@ mod tests {
         };
         assert_eq!([0, 70, 600].map(|ms| first(ms, AMPLE)), [Effort::Usual, Effort::Strong, Effort::Strongest]);
         assert_eq!(first(7000, AMPLE), Effort::Usual);
-        assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Firm);
+        assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Strongest);
+        assert_eq!(first(70, Means { slowdown: 5.0, ..AMPLE }), Effort::Usual);
     }
 
     #[test]
@@ -353,7 +390,37 @@ mod tests {
         let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::LinkSync)])[0];
         let at_14_mbit = [1.8, 2.5, 4.0].map(|slowdown| effort(slowdown, 1_750_000));
         assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
-        assert_eq!([3.0, 12.0].map(|slowdown| effort(slowdown, 250_000)), [Effort::Strongest, Effort::Usual]);
+    }
+
+    #[test]
+    fn a_busy_cell_models_a_thin_link_for_as_long_as_it_keeps_that_full() {
+        let phases = [(9, 250_000, Limit::LinkSync), (2, 100_000, Limit::Sender), (9, 250_000, Limit::LinkSync)];
+        let efforts = efforts(Means { slowdown: 12.0, ..AMPLE }, phases);
+        assert_eq!(efforts, [Effort::Strongest, Effort::Light, Effort::Strongest]);
+    }
+
+    #[test]
+    fn links_keep_within_the_cells_processors_and_the_thinnest_go_first() {
+        let settle = |processors: f64, rates: &[usize]| {
+            let mut levels = Vec::from_iter(rates.iter().map(|_| Level::new(true)));
+            for now in (1..300).map(|steps| STEP * steps) {
+                let all = Vec::from_iter(levels.iter().filter_map(Level::packing));
+                for (level, rate) in levels.iter_mut().zip(rates) {
+                    let processors = level.packing().map_or(processors, |own| own.part_of(processors, &all));
+                    level.note_batch(rate / 100, Some(Means { processors, ..AMPLE }), now);
+                    level.note_path(Path { queued_bytes: *rate, ..Path::default() }, now + STEP);
+                }
+            }
+            let taken: f64 = levels.iter().filter_map(Level::packing).map(|packing| packing.processors).sum();
+            assert!(taken <= processors * HYSTERESIS, "{taken}");
+            Vec::from_iter(levels.iter().map(Level::get))
+        };
+        let (thin, wide) = (250_000, 1_750_000);
+        assert_eq!(settle(8.0, &[wide; 6]), [Effort::Strong; 6]);
+        assert_eq!(settle(0.8, &[wide; 6]), [Effort::Firm; 6]);
+        assert_eq!(settle(0.8, &[thin; 6]), [Effort::Strongest; 6]);
+        let mixed = settle(0.8, &[[thin; 6], [wide; 6]].concat());
+        assert_eq!(mixed, [[Effort::Strongest; 6], [Effort::Light; 6]].concat());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use cellmesh_replica::{Replica, Voucher};
 
 use super::Compared;
 use super::crowd::SharedBatch;
-use super::level::{Level, Means};
+use super::level::{Level, Means, Packing};
 use crate::far_end::{Flight, SentFrame};
 use crate::wire::{Effort, Listing, Packer, Parcel, Piece};
 use crate::{Config, Path, weight};
@@ -243,6 +243,10 @@ impl Outlet {
 
     pub fn effort(&self) -> Effort {
         self.level.get()
+    }
+
+    pub fn packing(&self) -> Option<Packing> {
+        self.level.packing()
     }
 
     /// Takes note of a batch that was packed, and of the bytes that patches saved in it.
