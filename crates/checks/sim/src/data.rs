@@ -1,15 +1,16 @@
 //! Writes straight to a replica, where each one's true past is known, and checks replicas against the oracle.
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Border, Dot, Frame, Knowledge, RING};
 use cellmesh_replica::{Access, Executed, Refusal, Source};
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, testing};
+use cellmesh_types::{Command, fuse_final, testing};
 use itertools::Itertools;
 use rand::RngExt;
 
 use crate::Action;
 use crate::keys::{Key, Kind};
-use crate::oracle::{Effect, Operation};
+use crate::oracle::{Effect, Finality, Operation};
 use crate::world::World;
 
 const BURST_ACTIONS: [Action; 6] =
@@ -18,7 +19,8 @@ const BURST_ACTIONS: [Action; 6] =
 impl World {
     /// Runs a command, unless the cell refuses it. The time is what an assignment would carry.
     pub(crate) fn execute(&self, cell: usize, line: &str) -> Option<Executed<(Reply, u64)>> {
-        let arguments = line.split(' ').map(str::as_bytes).collect_vec();
+        let mut arguments = line.split(' ').map(str::as_bytes).collect();
+        fuse_final(&mut arguments, 0);
         let command = Command::find(arguments[0]).unwrap_or_else(|| panic!("there is no command for `{line}`"));
         let access = if command.is_write { Access::Write } else { Access::Browse };
         let replica = &self.awake(cell)?.replica;
@@ -51,6 +53,10 @@ impl World {
         let key = self.keys.get(key_index);
         let member = if key.members.is_empty() { member } else { member % key.members.len() };
         let line = key.write(action, member, amount);
+        let may_be_final = ["DEL", "HDEL", "SREM", "ZREM", "EDGE.DEL"].iter().any(|name| line.starts_with(name));
+        let is_finished = || self.awake(cell).is_some_and(|process| process.replica.allows(V8));
+        let is_final = self.has_finals && may_be_final && amount % 2 == 0 && is_finished();
+        let line = if is_final { format!("MESH FINAL {line}") } else { line };
         let (Some(known), Some(executed)) = (self.knowledge_of(cell, key), self.execute(cell, &line)) else { return };
         let Executed { value: (reply, time_ms), lsn, dot } = executed;
         self.trace(format_args!("{} {line} -> {} as {dot:?}", self.cells[cell].spec.name, testing::show(&reply)));
@@ -59,7 +65,10 @@ impl World {
             (_, Kind::Set) => Effect::Assign { value: 1, time_ms: None },
             (Action::Add, _) => Effect::Increment(amount),
             _ => {
-                let replaced = key.members.get(member).zip(dot);
+                // What lost to a final removal is taken away first, so the assignment need not outdo it.
+                let is_open =
+                    |at: &&Border| [true, false].into_iter().all(|it| !self.oracle.holds(at, it, &known.at(at)));
+                let replaced = key.members.get(member).filter(is_open).zip(dot);
                 let earliest_ms = replaced.map_or(0, |(at, dot)| self.oracle.time_after(at, &known.at(at), dot.actor));
                 Effect::Assign { value: amount, time_ms: Some(time_ms.max(earliest_ms)) }
             }
@@ -68,11 +77,25 @@ impl World {
             assert!(!reply.is_error(), "`{line}` failed with {reply:?}");
             assert!(dot.is_some() || matches!(effect, Effect::Remove), "`{line}` wrote nothing");
         }
-        let touched = key.members.iter().enumerate().filter(|(index, _)| action == Action::Delete || *index == member);
-        for (dot, (_, member)) in dot.into_iter().cartesian_product(touched) {
-            let operation = Self::operation(key, member, dot, &known, effect.clone());
-            let process = self.cells[cell].process.as_mut().expect("the cell has just written");
-            process.unsaved.push((lsn, self.oracle.record(operation)));
+        let is_of_key = action == Action::Delete || key.kind == Kind::Counter;
+        for (dot, (index, at)) in dot.into_iter().cartesian_product(key.members.iter().enumerate()) {
+            let (is_touched, past) = (action == Action::Delete || index == member, known.at(at));
+            let mut effects = Vec::from_iter(is_touched.then(|| effect.clone()));
+            if is_final && is_touched {
+                self.oracle.record_finality(at, Finality { dot, is_of_key, ends: None });
+            }
+            let ended = [true, false].into_iter().filter(|is_of_key| *is_of_key || is_touched);
+            for is_of_key in ended.filter(|_| !matches!(effect, Effect::Remove)) {
+                if self.oracle.holds(at, is_of_key, &past) {
+                    self.oracle.record_finality(at, Finality { dot, is_of_key, ends: Some(past.clone()) });
+                    effects.push(Effect::Remove);
+                }
+            }
+            for effect in effects {
+                let operation = Self::operation(key, at, dot, &known, effect);
+                let process = self.cells[cell].process.as_mut().expect("the cell has just written");
+                process.unsaved.push((lsn, self.oracle.record(operation)));
+            }
         }
         if let Some(life) = key.change_of_life(amount).filter(|life| self.execute(cell, life).is_some()) {
             self.trace(format_args!("{} {life}", self.cells[cell].spec.name));

@@ -1,6 +1,7 @@
 //! The right value of a member, from the operations alone. It shares no code with merging or the data types.
 //!
-//! One rule: a reset (an assignment or a removal) cancels exactly the operations that its cell had seen.
+//! One rule: a reset (an assignment or a removal) cancels exactly the operations that its cell had seen. And one
+//! exception: a member is absent while it has a final removal that no write has ended.
 
 use std::collections::BTreeMap;
 
@@ -53,11 +54,20 @@ impl Operation {
     }
 }
 
+/// What a write does to the final removals of one member, or to those of its key.
+pub(crate) struct Finality {
+    pub dot: Dot,
+    pub is_of_key: bool,
+    /// If it ends those that its cell had seen, what that was. Otherwise it is one.
+    pub ends: Option<Vector>,
+}
+
 /// Every operation of a run.
 #[derive(Default)]
 pub struct Oracle {
     operations: Vec<Operation>,
     by_member: BTreeMap<Border, Vec<usize>>,
+    finalities: BTreeMap<Border, Vec<Finality>>,
 }
 
 impl Oracle {
@@ -66,6 +76,18 @@ impl Oracle {
         self.by_member.entry(operation.member.clone()).or_default().push(self.operations.len());
         self.operations.push(operation);
         self.operations.len() - 1
+    }
+
+    pub(crate) fn record_finality(&mut self, member: &Border, finality: Finality) {
+        self.finalities.entry(member.clone()).or_default().push(finality);
+    }
+
+    /// Whether a final removal of the member, or else of its key, holds at a replica with this knowledge.
+    pub(crate) fn holds(&self, member: &Border, is_of_key: bool, known: &Vector) -> bool {
+        let seen = self.finalities.get(member).into_iter().flatten();
+        let seen = seen.filter(|it| it.is_of_key == is_of_key && known.has(it.dot));
+        let is_ended = |dot| seen.clone().any(|it| it.ends.as_ref().is_some_and(|past| past.has(dot)));
+        seen.clone().any(|it| it.ends.is_none() && !is_ended(it.dot))
     }
 
     pub(crate) fn require(&mut self, operation: usize) {
@@ -120,6 +142,9 @@ impl Oracle {
         for operation in self.of(member).filter(|operation| known.has(operation.dot)) {
             let unseen = self.of(member).find(|cause| operation.past.has(cause.dot) && !known.has(cause.dot));
             assert!(unseen.is_none(), "a replica has {operation:?} without its cause {unseen:?}");
+        }
+        if [true, false].into_iter().any(|is_of_key| self.holds(member, is_of_key, known)) {
+            return vec![None];
         }
         let (mut sum, mut assignments) = (None, Vec::new());
         for operation in self.standing(member, known) {

@@ -55,6 +55,8 @@ pub struct World {
     pub may_withhold: bool,
     /// Whether a key may show a write in part, as after damage. A test that makes such a key sets it.
     pub has_uneven_keys: bool,
+    /// Whether half of the removals are final.
+    pub(crate) has_finals: bool,
     /// The writes, and what they must add up to.
     pub oracle: Oracle,
     pub(crate) timing: Timing,
@@ -89,6 +91,7 @@ impl World {
             is_formed: true,
             may_withhold: false,
             has_uneven_keys: false,
+            has_finals: false,
             oracle: Oracle::default(),
             timing,
             random: Random::seed_from_u64(0),

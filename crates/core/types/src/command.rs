@@ -21,7 +21,7 @@ use crate::lost::Needs;
 use crate::memory_key::MemoryKey;
 use crate::precedents::Precedence;
 use crate::stock::{self, Nowhere, Site};
-use crate::{commands, index};
+use crate::{commands, finals, index};
 
 /// The largest reply that any cell sends.
 const GATHERED_BYTES_MAX: usize = 256 << 20;
@@ -91,6 +91,8 @@ impl Setting<'_> {
 pub struct Command {
     /// In lower case.
     pub name: &'static str,
+    /// What [`Self::find`] knows it by. That is its name, unless it [is final](Self::is_final).
+    pub word: &'static str,
     /// The number of arguments with the name, as Redis gives it: a negative one is a least number.
     pub arity: i32,
     /// Whether it may change a key.
@@ -110,7 +112,7 @@ pub(crate) type OneKeyHandler = fn(&mut Entry, Args) -> Outcome;
 pub(crate) type ManyKeysHandler = fn(&mut Keys, Args) -> Outcome;
 
 #[derive(Clone, Copy, Debug)]
-enum Handler {
+pub(crate) enum Handler {
     One(OneKeyHandler),
     Many(KeyLayout, ManyKeysHandler),
 }
@@ -145,13 +147,24 @@ pub(crate) enum KeyLayout {
 impl Command {
     const fn new(name: &'static str, arity: i32, is_write: bool, handler: Handler) -> Self {
         let depends = Depends::Always(Dependence::Decides);
-        Self { name, arity, is_write, only_removes: false, group: "", depends, handler }
+        Self { name, word: name, arity, is_write, only_removes: false, group: "", depends, handler }
     }
 
     /// The same command over many keys, with another handler.
     pub(crate) fn handled_by(self, handler: ManyKeysHandler) -> Self {
         let Handler::Many(keys, _) = self.handler else { unreachable!("it has one key") };
         Self { handler: Handler::Many(keys, handler), ..self }
+    }
+
+    /// The same removal under `MESH FINAL`.
+    pub(crate) fn made_final(self, word: &'static str, handler: Handler) -> Self {
+        Self { word, handler, ..self }
+    }
+
+    /// Whether it is a removal under `MESH FINAL`. It then has the name, and so the rights, of the one that it wraps.
+    #[inline]
+    pub fn is_final(&self) -> bool {
+        self.word.len() != self.name.len()
     }
 
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
@@ -170,7 +183,7 @@ impl Command {
         Self::new(name, arity, true, Handler::Many(keys, handler))
     }
 
-    /// Every data command.
+    /// Every data command but the final removals.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         static ALL: LazyLock<Vec<Command>> = LazyLock::new(|| {
             let grouped = |&(group, family): &(_, &'static [Command])| {
@@ -186,11 +199,12 @@ impl Command {
         ALL.iter()
     }
 
-    /// The command with this name, in any case.
+    /// The command with this [word](Self::word), in any case.
     pub fn find(name: &[u8]) -> Option<&'static Self> {
-        static BY_NAME: LazyLock<HashMap<&[u8], &Command, FixedState>> =
-            LazyLock::new(|| Command::all().map(|command| (command.name.as_bytes(), command)).collect());
-        BY_NAME.get(&*arguments::keyword(name)).copied()
+        static FINALS: LazyLock<Vec<Command>> = LazyLock::new(|| finals::commands().collect());
+        static BY_WORD: LazyLock<HashMap<&[u8], &Command, FixedState>> =
+            LazyLock::new(|| Command::all().chain(&*FINALS).map(|it| (it.word.as_bytes(), it)).collect());
+        BY_WORD.get(&*arguments::keyword(name)).copied()
     }
 
     /// The category of its type in Redis' access rules, such as `hash`, or `keyspace` if it takes any type.
@@ -348,6 +362,7 @@ impl Command {
             if index::tags(*key).has(Kind::Stock) {
                 Entry::needing(Needs::None, *key, |entry| match self.is_deletion() {
                     true => stock::check_deletion(entry, name, keys.setting.site),
+                    false if self.is_final() => stock::check_final(entry),
                     false => stock::protect(entry),
                 })?;
             }

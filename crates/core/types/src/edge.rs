@@ -5,6 +5,7 @@
 
 use cellmesh_crdt::{Blob, Unit, Version};
 
+use crate::finals::is_sealed;
 use crate::kind::Kind;
 use crate::payload::{self, Buffer};
 use crate::value::{self, ASSIGNMENT};
@@ -34,7 +35,7 @@ pub(crate) struct Edge<'a> {
 
 impl<'a> Edge<'a> {
     pub(crate) fn read(unit: &'a Unit) -> Option<Self> {
-        Self::decode(value::winner(unit.versions(ASSIGNMENT))?)
+        Self::decode(value::winner(unit.versions(ASSIGNMENT)).filter(|_| !is_sealed(unit))?)
     }
 
     pub(crate) fn decode(version: &'a Version) -> Option<Self> {

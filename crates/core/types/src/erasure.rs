@@ -1,4 +1,4 @@
-//! Deleting a collection of more numbers than one write can change.
+//! Deleting a collection of more numbers than one write can change, or a large one whose [seals](crate::finals) must stay.
 //!
 //! Each deleted number leaves a stub, and a cut on each other actor's run. Such a key gets one *erasure* instead: a record
 //! of the writes that were deleted. Every cell [sees](Screened) the key without them, and the keeper *sweeps* them away
@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::expiry::{self, EXPIRY_UNIT};
 use crate::kind::{Kind, Tags, is_member, scan_step};
 use crate::screened::Screened;
-use crate::{index, number, payload, removal};
+use crate::{finals, index, number, payload, removal};
 
 /// The name of the unit that holds a key's erasures and their echoes.
 pub const ERASURE_UNIT: &[u8] = &[8];
@@ -108,6 +108,15 @@ pub(crate) fn is_needed(key: &mut dyn Key, tags: Tags) -> bool {
         let cost = cost_of_removing(unit);
         (count, bytes) = (count + cost.0, bytes + cost.1);
     };
+    if tags.has_seals() && finals::may_have_seals(key) {
+        // Such a key cannot be cleared, so each member takes a removal.
+        if key.index().is_some() && index::few_occupied(key).is_none() {
+            return true;
+        }
+        let names = removal::occupied_beside_seals(key);
+        names.iter().for_each(|name| key.unit(name).into_iter().for_each(&mut add));
+        return !key.has_room_to_delete(count + names.len(), bytes + names.iter().map(|it| it.len()).sum::<usize>());
+    }
     match index::few_occupied(key) {
         Some(names) => names.iter().for_each(|name| key.unit(name).into_iter().for_each(&mut add)),
         None if index::numbered_count(key).is_some_and(|count| !key.has_room_to_delete(count, 0)) => return true,

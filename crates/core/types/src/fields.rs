@@ -15,7 +15,7 @@ use crate::json::DocumentPaths;
 use crate::kind::Kind;
 use crate::memory_key::MemoryKey;
 use crate::number::{Item, Number, Role, number_parts};
-use crate::{ERASURE_UNIT, EXPIRY_UNIT, expiry, value};
+use crate::{ERASURE_UNIT, EXPIRY_UNIT, KEY_SEAL_UNIT, expiry, value};
 
 /// A key whose writes end at more different times than this is not worked out in advance.
 const ENDS_MAX: usize = 8;
@@ -75,7 +75,7 @@ impl Fields {
     pub fn unit_names(&self) -> Vec<Blob> {
         let whole_values = Kind::ALL.into_iter().filter(|kind| !kind.is_collection()).map(|kind| [kind.tag()].into());
         let fields = if let Paths::Hash(names) = &self.0 { &names[..] } else { &[] };
-        let records = [EXPIRY_UNIT, ERASURE_UNIT].map(Blob::new);
+        let records = [EXPIRY_UNIT, KEY_SEAL_UNIT, ERASURE_UNIT].map(Blob::new);
         whole_values.chain(fields.iter().cloned()).chain(records).sorted().dedup().collect()
     }
 

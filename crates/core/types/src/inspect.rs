@@ -8,6 +8,7 @@ use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::erasure::ERASURE_UNIT;
 use crate::expiry::EXPIRY_UNIT;
+use crate::finals::is_sealed;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
 use crate::stream::entries::fields;
@@ -42,7 +43,7 @@ pub fn time_left_needs(units: &[Unit], unit: &Unit, part: &Part, clock_ms: u64) 
 
 /// Whether the key shows anything, or has conflicts that `DEL` clears.
 pub fn needs_deleting(key: &mut dyn Key) -> bool {
-    Entry::despite_loss(key, |entry| entry.exists() || entry.has_lost_edits())
+    Entry::despite_loss(key, |entry| entry.exists() || entry.has_lost_edits() || entry.has_losers())
 }
 
 /// It differs after any change to what the key shows, and after an expiry, unless the key is just as it was.
@@ -89,6 +90,7 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
     let is_kept_in_doubt = expiry::kept_in_doubt(key);
     Entry::with(key, |entry| {
         let (shown, closings, mut conflicts) = (entry.kind(), entry.closings(), Vec::new());
+        entry.lift_veil();
         for_each_unit(entry, b"", |unit| match Kind::of(unit) {
             None => {}
             Some(Kind::Stream) if stream::is_record(&unit.name) => {}
@@ -100,7 +102,7 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
                 );
             }
             Some(kind) => {
-                let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
+                let lost = lost_values(kind, unit, Some(kind) == shown && !is_sealed(unit), &closings).into_iter();
                 conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));
                 conflicts.extend(once::reruns(unit, path));
                 conflicts.extend(number::counts_of_windows(unit, &is_kept_in_doubt).into_iter().map(|(run, count)| {

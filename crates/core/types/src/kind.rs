@@ -9,6 +9,7 @@ use cellmesh_crdt::{Blob, Key, Unit};
 
 use crate::erasure::ERASURE_UNIT;
 use crate::expiry::EXPIRY_UNIT;
+use crate::finals::{KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT};
 use crate::payload::{self, Buffer};
 
 /// A type of value. Where cells wrote different types to one key, the earliest in this list shows.
@@ -98,6 +99,11 @@ impl Kind {
         !matches!(self, Self::Set | Self::Graph | Self::List | Self::Stream)
     }
 
+    /// Whether its members can have [seals](crate::finals).
+    pub(crate) fn can_be_sealed(self) -> bool {
+        self.is_collection() && !self.is_sequence()
+    }
+
     /// The name of a member's unit.
     pub(crate) fn unit_name(self, member: &[u8]) -> Buffer {
         payload::join(&[&[self.tag()], member])
@@ -159,9 +165,12 @@ pub(crate) fn scan_step(key: &mut dyn Key, from: &[u8], mut visit: impl FnMut(&U
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Tags(u16);
 
-const _: () = assert!((Kind::ALL[Kind::ALL.len() - 1].tag() as u32) < u16::BITS, "each type needs a bit");
+const _: () = assert!(Kind::ALL[Kind::ALL.len() - 1].tag() < SEALED_MEMBERS_UNIT[0], "that unit comes last");
 
 impl Tags {
+    /// The bit of both units of seals.
+    const SEALS: u16 = 1 << SEALED_MEMBERS_UNIT[0];
+
     /// Looks at no more than one unit of each type.
     pub(crate) fn read(key: &mut dyn Key) -> Self {
         let mut tags = Self::default();
@@ -178,7 +187,11 @@ impl Tags {
 
     /// An erasure counts as the expiry, as it does in a stored index.
     pub(crate) fn add(&mut self, unit_name: &[u8]) {
-        let unit_name = if unit_name == ERASURE_UNIT { EXPIRY_UNIT } else { unit_name };
+        let unit_name = match unit_name {
+            ERASURE_UNIT => EXPIRY_UNIT,
+            KEY_SEAL_UNIT => SEALED_MEMBERS_UNIT,
+            _ => unit_name,
+        };
         self.0 |= unit_name.first().and_then(|tag| 1_u16.checked_shl((*tag).into())).unwrap_or(0);
     }
 
@@ -190,9 +203,13 @@ impl Tags {
         self.0 & (1 << EXPIRY_UNIT[0]) != 0
     }
 
-    /// Whether there is no other tag, not even the expiry's.
+    pub(crate) fn has_seals(self) -> bool {
+        self.0 & Self::SEALS != 0
+    }
+
+    /// Whether there is no other type's tag, and not even the expiry's.
     pub(crate) fn has_only(self, kind: Kind) -> bool {
-        self.0 & !(1 << kind.tag()) == 0
+        self.0 & !(1 << kind.tag() | Self::SEALS) == 0
     }
 
     /// Whether there is no other type's tag.
@@ -201,7 +218,7 @@ impl Tags {
     }
 
     pub(crate) fn has_collection(self) -> bool {
-        self.0 & !(1 << Kind::Stock.tag()) >= 1 << Kind::Hash.tag()
+        self.0 & !(1 << Kind::Stock.tag() | Self::SEALS) >= 1 << Kind::Hash.tag()
     }
 
     /// In the order in which they show.

@@ -17,6 +17,7 @@ mod events;
 mod expiry;
 mod failure;
 mod fields;
+mod finals;
 mod glob;
 pub mod globe;
 mod index;
@@ -52,6 +53,10 @@ pub use expiry::{
     is_before_first_deadline, is_ended_by_this_write, key_rests_on, passed_deadlines, rests_on,
 };
 pub use fields::{Fields, Found, Prospect, TooBroad, with_units};
+pub use finals::{
+    KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT, UNFINISHED_UPGRADE, forget_unsealed, fuse_final, is_sealed, may_concern_seals,
+    shown_change,
+};
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
 pub use inspect::{

@@ -1,11 +1,12 @@
-//! Removing a unit or a whole key. Only numbers and deadlines leave anything behind.
+//! Removing a unit or a whole key. Only numbers, deadlines and seals leave anything behind.
 
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Dot, Key, Part};
 use smallvec::SmallVec;
 
-use crate::kind::{Kind, Tags, scan_prefix};
+use crate::finals::{self, KEY_SEAL_UNIT};
+use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
 use crate::{erasure, expiry, index, number, payload};
 
@@ -33,7 +34,33 @@ pub(crate) fn remove_plain_versions(
 
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
-    if erasure::is_needed(key, tags) { erasure::erase(key) } else { remove_all_units(key, tags) }
+    let has_seals = tags.has_seals() && finals::may_have_seals(key);
+    if has_seals {
+        finals::forget_listing(key, KEY_SEAL_UNIT);
+    }
+    match erasure::is_needed(key, tags) {
+        true => erasure::erase(key),
+        false if has_seals => remove_all_but_seals(key),
+        false => remove_all_units(key, tags),
+    }
+}
+
+fn remove_all_but_seals(key: &mut dyn Key) {
+    let names = occupied_beside_seals(key);
+    expiry::leaving_traces(key, expiry::remove_deadlines);
+    names.iter().for_each(|name| remove_unit(key, name));
+}
+
+/// The names of the units that a removal changes, in a key with seals.
+pub(crate) fn occupied_beside_seals(key: &mut dyn Key) -> Vec<Blob> {
+    let mut names = Vec::new();
+    match index::few_occupied(key) {
+        Some(few) => names.extend(few.into_iter().chain(finals::sealed_members(key, usize::MAX, index::is_occupied))),
+        None => for_each_unit(key, b"", |unit| names.extend(index::is_occupied(unit).then(|| unit.name.clone()))),
+    }
+    names.sort_unstable();
+    names.dedup();
+    names
 }
 
 fn remove_all_units(key: &mut dyn Key, tags: Tags) {
@@ -47,6 +74,7 @@ fn remove_all_units(key: &mut dyn Key, tags: Tags) {
         return unit_names.iter().for_each(|name| remove_unit(key, name));
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
+    assert!(!finals::may_have_seals(key), "clearing the key would end its seals");
     let mut count = 0;
     if key.index().is_some() {
         index::for_each_numbered(key, tags, |_| count += 1);

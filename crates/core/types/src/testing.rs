@@ -78,7 +78,9 @@ impl Cell {
 
     /// Runs one command.
     pub fn call(&mut self, args: &[&[u8]]) -> Reply {
-        let command = Command::find(args[0]).expect("a data command");
+        let mut request = cellmesh_resp::Args::from_slice(args);
+        crate::fuse_final(&mut request, 0);
+        let (command, args) = (Command::find(request[0]).expect("a data command"), &request[..]);
         let site = self.site.clone();
         self.write(&command.keys(args), |keys| command.run_at(&*site, args, keys))
     }

@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit, Version};
 
+use crate::finals::is_sealed;
 use crate::kind::Kind;
 use crate::number::{self, Amount, WHOLE_UNIT};
 
@@ -35,7 +36,13 @@ pub(crate) fn replacers(unit: &Unit, place: &[u8]) -> Vec<Dot> {
 }
 
 /// Whether a read would show anything of the unit, were its type the key's.
+#[inline]
 pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
+    is_held(unit, closings) && !is_sealed(unit)
+}
+
+/// Whether it would, but for any seal.
+pub(crate) fn is_held(unit: &Unit, closings: &[Closing]) -> bool {
     match Kind::of(unit) {
         None => false,
         Some(Kind::Document) => crate::json::is_visible(unit, closings),
@@ -76,7 +83,7 @@ pub(crate) fn plain(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
         Kind::Document => crate::json::text_of(unit, closings),
         Kind::Ranked => score(unit, closings).map(encode_score),
         Kind::List => crate::list::element(unit).cloned(),
-        Kind::Set | Kind::Graph | Kind::Stock | Kind::Stream => assigned(unit).cloned(),
+        Kind::Set | Kind::Graph | Kind::Stock | Kind::Stream => assigned(unit).filter(|_| !is_sealed(unit)).cloned(),
     }
 }
 
@@ -90,6 +97,7 @@ pub(crate) enum Text {
 
 impl Text {
     pub(crate) fn read(unit: &Unit, closings: &[Closing]) -> Option<Self> {
+        (!is_sealed(unit)).then_some(())?;
         let Some(sum) = number::sum(unit, WHOLE_UNIT, closings) else {
             return assigned(unit).cloned().map(Self::Plain);
         };
@@ -115,6 +123,7 @@ pub(crate) fn text(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
 
 /// A member's score. An infinity hides any increments.
 pub(crate) fn score(unit: &Unit, closings: &[Closing]) -> Option<f64> {
+    (!is_sealed(unit)).then_some(())?;
     let sum = number::sum(unit, WHOLE_UNIT, closings);
     sum.and_then(|sum| plus_assigned_score(unit, &sum))
         .map_or_else(|| assigned_score(unit), |exact| Some(exact.to_f64()))
@@ -122,6 +131,9 @@ pub(crate) fn score(unit: &Unit, closings: &[Closing]) -> Option<f64> {
 
 /// A member's score before it is rounded to a float: zero if there is none, and `None` for an infinity.
 pub(crate) fn exact_score(unit: &Unit, closings: &[Closing]) -> Option<Amount> {
+    if is_sealed(unit) {
+        return Some(Amount::default());
+    }
     plus_assigned_score(unit, &number::sum(unit, WHOLE_UNIT, closings).unwrap_or_default())
 }
 

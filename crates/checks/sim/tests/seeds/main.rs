@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_sim::{
-    Action, FIRST_CARBON_SEED, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS, QUEUE_SEEDS,
-    Script, Step, run, run_both,
+    Action, FINAL_SEEDS, FIRST_CARBON_SEED, FIRST_STORY_SEED, FIRST_WATCHED_SEED, KNOWN_CASES, KnownCase, QUERY_SEEDS,
+    QUEUE_SEEDS, Script, Step, run, run_both,
 };
 use rayon::prelude::*;
 
@@ -15,6 +15,7 @@ const SEEDS: u64 = 1000;
 const WATCHED_SEEDS: u64 = 100;
 const STARVED_SEEDS: u64 = 100;
 const CARBON_SEEDS: u64 = 100;
+const SEEDS_WITH_FINALS: u64 = 100;
 const JOINED_SEEDS: u64 = 20;
 const STORY_SEEDS: u64 = 200;
 /// Any change to the code shifts a run's timing, so each known case runs with this many.
@@ -54,6 +55,24 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
     assert!(!reached.contains("a cell lacks a voucher for what it knows"), "no cell is stolen, so every claim has one");
+}
+
+#[test]
+fn final_removals_hold_until_they_are_ended_and_their_records_go() {
+    let probes_of = |seed| match run(&Script::from_seed(seed), false) {
+        Ok(report) => report.probes.into_keys(),
+        Err(failure) => panic!("seed {seed}: {failure}"),
+    };
+    let seeds = (FINAL_SEEDS.start..FINAL_SEEDS.start + SEEDS_WITH_FINALS).into_par_iter();
+    let reached: BTreeSet<_> = seeds.flat_map_iter(probes_of).collect();
+    for probe in [
+        "a write ends a key's seal",
+        "a write ends a member's seal",
+        "rounds: a seal stays to list its losers",
+        "rounds: removed a seal",
+    ] {
+        assert!(reached.contains(probe), "{probe}");
+    }
 }
 
 #[test]

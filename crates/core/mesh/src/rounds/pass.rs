@@ -10,8 +10,9 @@ use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{
-    ERASURE_UNIT, EXPIRY_UNIT, LONG_BEFORE, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on,
-    passed_deadlines, refuse_lost_records, rests_on, sweep_some,
+    ERASURE_UNIT, EXPIRY_UNIT, KEY_SEAL_UNIT, LONG_BEFORE, SEALED_MEMBERS_UNIT, collect, deadline_ms, delete_expired,
+    delete_some_expired, forget_unsealed, is_sealed, key_rests_on, passed_deadlines, refuse_lost_records, rests_on,
+    sweep_some,
 };
 
 use super::absent::Absent;
@@ -92,6 +93,9 @@ pub(super) struct Pass {
     pub calendar: Option<Calendar>,
     /// The last unit of deadlines that was passed, with its key.
     expiry: Option<(Blob, Unit)>,
+    /// The last key that was passed with a seal, and the last with a sealed member.
+    sealed_key: Option<Blob>,
+    key_of_sealed_member: Option<Blob>,
     /// The deadlines or erasures whose members are being deleted in steps, and where the next step starts.
     next_member: Option<(Border, Blob)>,
 }
@@ -219,7 +223,7 @@ impl Pass {
                 return ControlFlow::Break(());
             }
             passed += 1;
-            let is_of_key = [EXPIRY_UNIT, ERASURE_UNIT].contains(&&*stored.unit.name);
+            let is_of_key = [EXPIRY_UNIT, ERASURE_UNIT, SEALED_MEMBERS_UNIT].contains(&&*stored.unit.name);
             found.extend((is_of_key || stored.unit.parts.iter().any(collect::concerns)).then_some(stored));
             ControlFlow::Continue(())
         })?;
@@ -229,6 +233,11 @@ impl Pass {
             match &*stored.unit.name {
                 EXPIRY_UNIT => self.visit_deadlines(&snapshot, &stored, local)?,
                 ERASURE_UNIT => self.sweep(&stored, local)?,
+                // That needs no round.
+                SEALED_MEMBERS_UNIT if self.key_of_sealed_member.as_ref() != Some(&stored.key) => {
+                    write(&stored.key, forget_unsealed, local)?;
+                }
+                SEALED_MEMBERS_UNIT => {}
                 _ => self.visit(&snapshot, &stored, local)?,
             }
             if self.next_member.is_some() {
@@ -318,7 +327,13 @@ impl Pass {
         let closings = local.replica.closings_of(stored.position, &stored.key);
         let expiry = self.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
         let is_retired = &|cell: &_| local.map().and_then(|map| map.cell(cell)).is_some_and(|cell| cell.is_retired());
+        let is_sealed_key = self.sealed_key.as_ref() == Some(&stored.key);
         let due_ms = collect::due_at_ms(&unit, expiry, &closings, is_retired);
+        let due_ms = due_ms.filter(|_| !(is_sealed_key && collect::waits_for_key_seal(&stored.unit)));
+        if is_sealed(&unit) {
+            let is_of_key = **name == *KEY_SEAL_UNIT;
+            *(if is_of_key { &mut self.sealed_key } else { &mut self.key_of_sealed_member }) = Some(stored.key.clone());
+        }
         self.findings.needs_old_closings |= collect::needs_old_closings(&unit, &closings);
         earliest(&mut self.findings.round_due_ms, due_ms);
         match &self.work {
@@ -360,6 +375,8 @@ pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Loc
         places: None,
         calendar: None,
         expiry,
+        sealed_key: None,
+        key_of_sealed_member: None,
         next_member,
     })
 }

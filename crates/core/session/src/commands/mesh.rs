@@ -20,6 +20,9 @@ use crate::work::Work;
 
 pub(super) const STOPPING: Reply = error("UNCERTAIN the cell is stopping, and the map may or may not change");
 
+/// A request with any of those has become a data command.
+const NO_REMOVAL: Reply = error("ERR MESH FINAL takes DEL, HDEL, SREM, ZREM or EDGE.DEL");
+
 /// Few keys have conflicts, so a page looks at many.
 const CONFLICT_PAGE_KEYS: usize = 10_000;
 
@@ -31,6 +34,7 @@ SCAN <cursor> [<options of SCAN>]
 CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
 READS MERGED|LOCAL|STRICT | QUERIES HELD|ALL
 ONCE <token> <command> [<arg> ...]
+FINAL DEL|HDEL|SREM|ZREM|EDGE.DEL <key> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n> | FLUSH ON|OFF
 DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | REVOKE <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS
@@ -41,6 +45,9 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     let subcommand = keyword(args[0]);
     if subcommand == "once" {
         return once::once(session, &args[1..], now);
+    }
+    if subcommand == "final" {
+        return Err(transaction::refuse(session, NO_REMOVAL));
     }
     if session.transaction.is_some() {
         return Err(transaction::refuse(session, transaction::NOT_ALLOWED));

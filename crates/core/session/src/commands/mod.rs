@@ -29,8 +29,8 @@ use std::borrow::Cow;
 
 use cellmesh_crdt::Now;
 use cellmesh_query::Form;
-use cellmesh_resp::{Reply, parse_integer};
-use cellmesh_types::Command;
+use cellmesh_resp::{Args, Reply, parse_integer};
+use cellmesh_types::{Command, fuse_final};
 pub use flush::FlushEvent;
 use itertools::Itertools;
 pub use keyspace::stretch_of_pattern;
@@ -170,7 +170,7 @@ impl Builtin {
                 "mesh",
                 "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes",
             ) => ["read"; 2],
-            ("mesh", "help" | "reads" | "queries" | "once") | ("acl", "whoami") => CONNECTION,
+            ("mesh", "help" | "reads" | "queries" | "once" | "final") | ("acl", "whoami") => CONNECTION,
             ("client", "list" | "kill") => ADMIN,
             _ => self.categories,
         };
@@ -276,6 +276,14 @@ pub(crate) fn without_token<'a, 'b>(args: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
     match args {
         [mesh, once, _, call @ ..] if mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once") => call,
         _ => args,
+    }
+}
+
+/// Makes a data command of a request for `MESH FINAL`, which may stand behind a token too.
+#[inline]
+pub(crate) fn fuse_words(args: &mut Args) {
+    if args.first().is_some_and(|name| name.eq_ignore_ascii_case(b"mesh")) {
+        fuse_final(args, args.len() - without_token(args).len());
     }
 }
 

@@ -103,8 +103,12 @@ pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, R
         ("getkeys", call @ [name, ..]) if let Some(keys @ [_, ..]) = Builtin::find(name).map(|it| it.keys(call)) => {
             Reply::Array(keys.iter().map(Reply::bulk).collect())
         }
-        ("getkeys", call @ [name, ..]) => {
-            let command = Command::find(name).ok_or(error("ERR The command has no key arguments"))?;
+        ("getkeys", call @ [_, ..]) => {
+            let mut request = call.into();
+            super::fuse_words(&mut request);
+            let call = super::without_token(&request);
+            let command = call.first().and_then(|name| Command::find(name));
+            let command = command.ok_or(error("ERR The command has no key arguments"))?;
             Reply::Array(command.key_positions(call).map(|index| Reply::bulk(call[index])).collect())
         }
         _ => return Err(unknown_subcommand("COMMAND", subcommand.as_bytes())),
@@ -113,7 +117,8 @@ pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, R
 }
 
 /// The subcommands of `MESH` that name a key, each with its arity and the key's place.
-const MESH_KEYS: [(&str, i32, i64); 4] = [("once", -4, 4), ("locate", 3, 2), ("keyinfo", 3, 2), ("conflicts", -2, 2)];
+const MESH_KEYS: [(&str, i32, i64); 5] =
+    [("once", -4, 4), ("final", -4, 3), ("locate", 3, 2), ("keyinfo", 3, 2), ("conflicts", -2, 2)];
 
 /// One entry of `COMMAND INFO`.
 fn describe(name: &[u8]) -> Option<Reply> {
@@ -128,8 +133,10 @@ fn describe(name: &[u8]) -> Option<Reply> {
     }
     let builtin = Builtin::find(name)?;
     let subcommand = |&(name, arity, at): &(&str, i32, i64)| {
-        let (action, lists) =
-            (builtin.action(name.as_bytes()), [key_specs([at, at, 1], (None, None), name == "once"), Vec::new()]);
+        let (action, lists) = (
+            builtin.action(name.as_bytes()),
+            [key_specs([at, at, 1], (None, None), matches!(name, "once" | "final")), Vec::new()],
+        );
         entry(&format!("mesh|{name}"), arity, ["stale"], [at, at, 1], action, lists)
     };
     let subcommands = MESH_KEYS.iter().filter(|_| builtin.name == "mesh").map(subcommand).collect();

@@ -36,7 +36,8 @@ impl Cold {
     fn load(&mut self, session: &Session, input: &[u8], waker: &Waker) -> Option<Arc<Loading>> {
         let (mut parser, mut keys) = (RequestParser::new(session.request_limits()), Vec::new());
         for _ in 0..COMMANDS_MAX {
-            let Ok(Some(request)) = parser.parse(&input[self.seen_bytes..]) else { break };
+            let Ok(Some(mut request)) = parser.parse(&input[self.seen_bytes..]) else { break };
+            crate::commands::fuse_words(&mut request.args);
             self.seen_bytes += request.length;
             let command = request.args.first().and_then(|name| Command::find(name));
             let admitted = command.filter(|command| session.admit(command, &request.args).is_ok());

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, KeyDelta, Knowledge, Now, Position, Spans, overlap};
+use cellmesh_crdt::{Blob, Border, CellId, Key, KeyDelta, Knowledge, Now, Position, Spans, overlap};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Access, Origin, Published, Record, Replica};
-use cellmesh_types::{events, kind_of};
+use cellmesh_types::{events, kind_of, may_concern_seals, shown_change};
 use itertools::Itertools;
 
 use super::topic::{Event, Topic};
@@ -90,7 +90,7 @@ impl Announcer {
                 if [None, Some(delta.position)].iter().all(|at| !self.by_position.contains_key(at)) {
                     continue;
                 }
-                for event in events_of(delta, replica, now) {
+                for event in events_of(delta, record, replica, now) {
                     for id in
                         self.feeds_matching(&event).filter(|id| self.feeds[id].wants(delta)).cloned().collect_vec()
                     {
@@ -141,8 +141,10 @@ impl Announcer {
         }
         post.tell(&id, Tell::Begun { spans: feed.spans.clone(), is_gapless: missed.is_some() });
         let changes = missed.iter().flatten().map(|record| changes(record)).collect_vec();
-        let deltas = changes.iter().flat_map(|it| it.iter()).filter(|delta| feed.wants(delta));
-        let mut missed = deltas.flat_map(|delta| events_of(delta, at.0, at.1));
+        let deltas =
+            missed.iter().flatten().zip(&changes).flat_map(|(record, it)| it.iter().map(move |it| (it, record)));
+        let deltas = deltas.filter(|(delta, _)| feed.wants(delta));
+        let mut missed = deltas.flat_map(|(delta, record)| events_of(delta, record, at.0, at.1));
         let has_fitted = missed.all(|event| {
             if feed.topic.messages(&event).next().is_some() {
                 post.tell(&id, Tell::Event(event));
@@ -267,9 +269,14 @@ fn changes(record: &Record) -> Cow<'_, [KeyDelta]> {
     may_hide_change.then(|| only_key(record)).flatten().map_or(Cow::Borrowed(&record.keys), |key| vec![key].into())
 }
 
-fn events_of(delta: &KeyDelta, replica: &Replica, now: Now) -> Vec<Event> {
+fn events_of(delta: &KeyDelta, record: &Record, replica: &Replica, now: Now) -> Vec<Event> {
+    let by_result =
+        |key: &mut dyn Key| events(shown_change(delta, &record.before, key).as_ref().unwrap_or(delta), || kind_of(key));
+    let read = || replica.execute(&[&delta.key], Access::Relay, now, |keys, _| by_result(keys[0])).ok();
+    let names = (record.origin != Origin::Local || may_concern_seals(delta)).then(read).flatten();
     let shown = || replica.execute(&[&delta.key], Access::Relay, now, |keys, _| kind_of(keys[0])).ok()?.value;
-    events(delta, shown)
+    names
+        .map_or_else(|| events(delta, shown), |read| read.value)
         .into_iter()
         .map(|name| Event { key: delta.key.clone(), name: name.into(), is_message: false })
         .collect()

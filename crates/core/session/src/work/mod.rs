@@ -176,7 +176,7 @@ impl Script {
         let mut hash = Xxh3::with_seed(self.is_transaction.into());
         for (command, args) in self.commands() {
             hash.update(&args.len().to_le_bytes());
-            for arg in [command.name.as_bytes()].iter().chain(&args[1..]) {
+            for arg in [command.word.as_bytes()].iter().chain(&args[1..]) {
                 hash.update(&arg.len().to_le_bytes());
                 hash.update(arg);
             }

@@ -254,6 +254,9 @@ impl Surroundings<'_, '_, '_, '_> {
 
 impl Host for Surroundings<'_, '_, '_, '_> {
     fn call(&mut self, args: &[&[u8]]) -> Option<Reply> {
+        let mut request = args.into();
+        cellmesh_types::fuse_final(&mut request, 0);
+        let args = &request[..];
         match Command::find(args[0]) {
             _ if self.is_out_of_time() => None,
             Some(command) if let Some(place) = command.place_of_made_id(args) => {

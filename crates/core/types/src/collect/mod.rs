@@ -12,7 +12,8 @@ use cellmesh_crdt::{Blob, CellId, Closing, Dot, Key, Part, Unit, Vector};
 pub use self::losers::CONFLICT_KEPT_MS;
 pub use self::trim::trim;
 use crate::expiry::{self, Expiry};
-use crate::kind::for_each_unit;
+use crate::finals::{self, KEY_SEAL_UNIT};
+use crate::kind::{Kind, for_each_unit};
 use crate::number::{self, Item, Number, Role};
 use crate::payload::Buffer;
 
@@ -79,9 +80,9 @@ pub fn concerns(part: &Part) -> bool {
     number::is_number_part(part) || part.versions.len() > 1
 }
 
-/// Whether a round also looks at the unit's other parts. A tie is garbage only if none of them has its write.
+/// Whether a round also looks at the unit's other parts. A tie is garbage only if none of them has its write, and a seal goes by them.
 pub fn concerns_all(unit: &Unit) -> bool {
-    Item::all(number::number_parts(unit)).any(|item| item.role == Role::Tie)
+    finals::is_sealed(unit) || Item::all(number::number_parts(unit)).any(|item| item.role == Role::Tie)
 }
 
 /// Whether the unit's worth or its conflicts rest on a closing before the last. Only an old disk brings that about.
@@ -99,6 +100,9 @@ pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
 ///
 /// `expiry` is the key's unit of deadlines, if it has one.
 pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing], is_retired: IsRetired) -> Option<u64> {
+    if let Some(due_ms) = finals::due_at_ms(unit, closings) {
+        return Some(due_ms);
+    }
     let setting = Setting { closings, expiry: &expiry.map(Expiry::read).unwrap_or_default() };
     let everything = Stable { round: u64::MAX, has: &|_| true };
     let mut plan = Plan::default();
@@ -110,7 +114,9 @@ pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing], is_re
 
 /// Anchors each number that a fold of this round would shrink. Every replica's runs of earlier rounds must be here.
 pub fn anchor(key: &mut dyn Key, unit_name: &[u8], round: u64, is_retired: IsRetired) {
-    change(key, unit_name, round, |unit, setting, plan| numbers::anchor(unit, setting, round, is_retired, plan));
+    if !has_losers(key, unit_name) {
+        change(key, unit_name, round, |unit, setting, plan| numbers::anchor(unit, setting, round, is_retired, plan));
+    }
 }
 
 /// Takes back the anchors that would not expire with their numbers. Every deadline that had not seen them must be
@@ -121,12 +127,33 @@ pub fn review(key: &mut dyn Key, unit_name: &[u8], round: u64) {
 
 /// Folds the anchored numbers and removes the garbage, once the round has closed.
 pub fn collect(key: &mut dyn Key, unit_name: &[u8], round: u64, stable: &Vector) {
+    if unit_name == KEY_SEAL_UNIT {
+        return finals::collect_key(key, stable);
+    }
+    if key.unit(unit_name).is_some_and(|unit| unit.counts().iter().any(finals::is_seal_part)) {
+        crate::erasure::sweep_unit(key, unit_name);
+        finals::collect_member(key, unit_name, stable);
+    }
+    if has_losers(key, unit_name) {
+        return;
+    }
     let (stable, clock_ms) = (Stable { round, has: &|dot| stable.has(dot) }, key.clock_ms());
     change(key, unit_name, round, |unit, setting, plan| {
         numbers::collect(unit, setting.closings, &stable, plan);
         let due = losers::find(unit, setting.expiry, &stable).filter(|loser| loser.due_at_ms <= clock_ms);
         plan.removals.extend(due.map(|loser| (loser.part.clone(), loser.dot)));
     });
+}
+
+/// Whether the unit has values that lost to a seal. They are listed as they came, so none is folded.
+fn has_losers(key: &mut dyn Key, unit_name: &[u8]) -> bool {
+    let (is_key_sealed, closings) = (finals::is_key_sealed(key), key.closings());
+    key.unit(unit_name).is_some_and(|it| finals::has_losers(it, &closings) || (is_key_sealed && waits_for_key_seal(it)))
+}
+
+/// Whether a round leaves the unit alone while its key is sealed.
+pub fn waits_for_key_seal(unit: &Unit) -> bool {
+    Kind::of(unit) != Some(Kind::Stock) && crate::index::is_occupied(unit)
 }
 
 fn change(key: &mut dyn Key, unit_name: &[u8], round: u64, make_plan: impl FnOnce(&Unit, &Setting, &mut Plan)) {

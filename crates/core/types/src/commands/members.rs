@@ -27,7 +27,7 @@ pub(super) fn all(entry: &mut Entry, kind: Kind) -> Vec<Blob> {
     entry.members(kind, shows).into_iter().map(|(member, ())| member).collect()
 }
 
-/// Keeps the items that `keep` accepts, given each one's unit in this collection. They must be in byte order.
+/// Keeps the items that `keep` accepts, given each one's unit if it shows in this collection. They must be in byte order.
 pub(super) fn join<T>(
     entry: &mut Entry,
     kind: Kind,
@@ -40,7 +40,10 @@ pub(super) fn join<T>(
     let closings = entry.closings();
     let (mut rest, mut kept) = (std::mem::take(items).into_iter().peekable(), Vec::new());
     let mut steps_left = rest.len() * STEPS_PER_LOOKUP;
-    let mut decide = |mut item, unit: Option<&Unit>| kept.extend(keep(&mut item, unit, &closings).then_some(item));
+    let mut decide = |mut item, unit: Option<&Unit>| {
+        let unit = unit.filter(|unit| value::is_visible(unit, &closings));
+        kept.extend(keep(&mut item, unit, &closings).then_some(item));
+    };
     let has_stopped = scan_prefix(entry, &[kind.tag()], |unit| {
         while let Some(order) = rest.peek().map(|item| (**member_of(item)).cmp(&unit.name[1..]))
             && let Some(item) = rest.next_if(|_| order.is_le())

@@ -116,7 +116,7 @@ fn loses_to(unit: &Unit, closings: &[Closing], do_edits_end: bool, values: Value
     let ends =
         |part: &Part, dot| is_chosen(dot) && (json::assigned_place(&part.name) == Some(b"") || !stays(part, dot));
     let loses_increments = |place| Number::read(unit, place, closings).loses_to(is_chosen) && !is_hidden(place);
-    value::is_visible(unit, closings)
+    (if values == Values::All { value::is_held(unit, closings) } else { value::is_visible(unit, closings) })
         && Kind::of(unit) != Some(Kind::Stock)
         && (plain_parts.any(|part| match values {
             Values::Winning => value::winner(&part.versions).is_some_and(|winner| ends(part, winner.dot)),

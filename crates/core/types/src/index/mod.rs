@@ -25,10 +25,10 @@ pub(crate) use self::orders::Scored;
 use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
-pub(crate) use self::remains::{Occupied, few_occupied, note_vacancy};
+pub(crate) use self::remains::{Occupied, few_occupied, is_occupied, note_vacancy};
 pub(crate) use self::sorted::sorted;
 pub use self::stored::derive;
-pub(crate) use self::stored::numbered_count;
+pub(crate) use self::stored::{numbered_count, sealed_names};
 pub(crate) use self::writers::Writers;
 use crate::erasure::ERASURE_UNIT;
 use crate::expiry::{Searches, Survivors};
@@ -101,7 +101,7 @@ pub(crate) fn tags(key: &mut dyn Key) -> Tags {
     if let Some(tags) = existing(key).and_then(|indexes| indexes.tags) {
         return tags;
     }
-    let tags = key.index().map(|index| stored::tags(index)).unwrap_or_else(|| Tags::read(key));
+    let tags = stored::tags(key).unwrap_or_else(|| Tags::read(key));
     if tags.has_collection() {
         of(key).tags = Some(tags);
     }

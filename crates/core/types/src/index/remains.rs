@@ -13,16 +13,21 @@ const UNITS_PER_MEMBER_MAX: usize = 8;
 /// No more are kept than this. A walk over all units is then paid for by that many writes.
 const NAMES_MAX: usize = 1 << 16;
 
-/// The names of the units that hold more than what a removal leaves.
+/// Whether a unit holds more than what a removal leaves.
+pub(crate) fn is_occupied(unit: &Unit) -> bool {
+    let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub | Role::OwnStub);
+    let numbers = number::number_parts(unit);
+    Kind::of(unit).is_some() && (numbers.len() < unit.parts.len() || !Item::all(numbers).all(is_remnant))
+}
+
+/// The names of the [occupied](is_occupied) units. Some that are sealed may be missing.
 #[derive(Default)]
 pub(crate) struct Occupied(BTreeSet<Blob>);
 
 impl Occupied {
     /// Returns whether the names are still few enough to keep.
     pub(crate) fn note(&mut self, unit: &Unit) -> bool {
-        let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub | Role::OwnStub);
-        let numbers = number::number_parts(unit);
-        if Kind::of(unit).is_some() && (numbers.len() < unit.parts.len() || !Item::all(numbers).all(is_remnant)) {
+        if is_occupied(unit) {
             self.0.insert(unit.name.clone());
         } else {
             self.0.remove(&unit.name);

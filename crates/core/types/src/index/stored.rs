@@ -9,10 +9,11 @@ use cellmesh_crdt::{Blob, Closing, Derived, Index, Key, Unit};
 
 use super::orders::Placing;
 use super::{Incoming, Scored};
+use crate::finals::{self, KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT};
 use crate::kind::{Kind, Tags};
 use crate::number::{self, Item, Role, WHOLE_UNIT};
 use crate::payload::{self, Buffer};
-use crate::value;
+use crate::{EXPIRY_UNIT, value};
 
 /// The tallies below this one count the units with each tag. Later types have their [`tally_of`] further up.
 const NEGATIVE_ZEROS: usize = 7;
@@ -36,6 +37,7 @@ const SCORED: u8 = 0;
 const INCOMING: u8 = 1;
 const NUMBERED: u8 = 2;
 const FOLDED: u8 = 3;
+const SEALED: u8 = 4;
 
 const SIGN_BIT: u64 = 1 << 63;
 
@@ -60,6 +62,9 @@ pub fn derive(unit: &Unit) -> Derived {
     }
     if !number::number_parts(unit).is_empty() {
         derived.entries.push(Blob::fused(&[NUMBERED], &unit.name));
+    }
+    if finals::is_sealed(unit) {
+        derived.entries.push(Blob::fused(&[SEALED], &unit.name));
     }
     if has_fold(unit) {
         derived.tallies |= 1 << FOLDED_UNITS;
@@ -88,11 +93,20 @@ pub(super) fn trusted(key: &mut dyn Key) -> Option<&mut dyn Index> {
     key.index().filter(|_| !has_misjudged_unit)
 }
 
-pub(super) fn tags(index: &dyn Index) -> Tags {
-    let mut tags = Tags::default();
+/// Those of a key with an index.
+pub(super) fn tags(key: &mut dyn Key) -> Option<Tags> {
+    let (index, mut tags) = (key.index()?, Tags::default());
     let tallies = Kind::ALL.into_iter().map(|kind| (kind.tag(), tally_of(kind))).chain([(0, 0)]);
     tallies.filter(|(_, tally)| index.tally(*tally) > 0).for_each(|(tag, _)| tags.add(&[tag]));
-    tags
+    // One tally counts all the units of no type.
+    let untyped = index.tally(0);
+    if untyped > 1 || (untyped == 1 && key.unit(EXPIRY_UNIT).is_none()) {
+        [KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT]
+            .into_iter()
+            .filter(|it| key.unit(it).is_some())
+            .for_each(|it| tags.add(it));
+    }
+    Some(tags)
 }
 
 /// How many members show. Every unit of a list or a stream counts.
@@ -152,6 +166,11 @@ pub(super) fn numbered(key: &mut dyn Key, count_max: usize) -> Option<Vec<Blob>>
 /// How many those are, in a key with an index.
 pub(crate) fn numbered_count(key: &mut dyn Key) -> Option<usize> {
     key.index().map(|index| index.rank(&[NUMBERED + 1]) - index.rank(&[NUMBERED]))
+}
+
+/// The names of the sealed members, in a key with an index.
+pub(crate) fn sealed_names(key: &mut dyn Key) -> Option<Vec<Blob>> {
+    key.index().is_some().then(|| unit_names(key, SEALED))
 }
 
 fn unit_names(key: &mut dyn Key, first_byte: u8) -> Vec<Blob> {

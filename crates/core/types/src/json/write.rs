@@ -140,6 +140,10 @@ fn without_nulls(patch: &[u8]) -> Outcome<Canonical> {
 /// `JSON.DEL key [path]`. A document that this leaves empty goes too, as in RedisJSON.
 pub fn delete(entry: &mut Entry, args: Args) -> Outcome {
     let path = parse_path(optional_path(args)?)?;
+    if entry.is_veiled() && matches!(args, [] | [b"$" | b"."]) {
+        // That clears what has lost.
+        entry.remove_unit(&[crate::Kind::Document.tag()]);
+    }
     with_root(entry, |root, edits| {
         let matches = outermost(root.clone(), &path, |_| true)?;
         let is_emptied = |root: &Node<'_>| {

@@ -52,6 +52,8 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
     if !fits {
         return Ok(Reply::count(0));
     }
+    let units = items.iter().map(|item| &item.unit).chain(numbers.iter().map(|number| &number.unit));
+    units.for_each(|unit| entry.make_room_in(unit));
     // Edits and lives that have come since the deletion stay. But a deadline that has passed may be the very deletion.
     if earlier.is_none() {
         if entry.has_expired_data() {

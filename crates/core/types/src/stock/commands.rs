@@ -111,6 +111,17 @@ pub(crate) fn protect(entry: &mut Entry) -> Outcome<()> {
     }
 }
 
+/// Refuses a final removal of stock, which never loses to one.
+pub(crate) fn check_final(entry: &mut Entry) -> Outcome<()> {
+    const IS_STOCK: Failure = Failure::new("WRONGTYPE MESH FINAL does not remove a stock key");
+    if entry.is_stock() { Err(IS_STOCK) } else { Ok(()) }
+}
+
+/// That refusal, if the key is stock.
+pub fn refusal_of_final(key: &mut dyn cellmesh_crdt::Key) -> Option<Reply> {
+    Entry::despite_loss(key, check_final).err().map(Reply::from)
+}
+
 /// Refuses to delete a stock key from which another cell may be issuing.
 pub(crate) fn check_deletion(entry: &mut Entry, name: &[u8], site: &dyn Site) -> Outcome<()> {
     if !entry.is_stock() {
@@ -140,7 +151,7 @@ impl Command {
     }
 
     pub(crate) fn is_deletion(&self) -> bool {
-        matches!(self.name, "del" | "unlink")
+        matches!(self.name, "del" | "unlink") && !self.is_final()
     }
 
     /// What the cell must have of each stock key before it runs these commands, in this order.

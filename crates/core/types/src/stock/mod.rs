@@ -15,7 +15,8 @@ mod ledger;
 use cellmesh_crdt::{CellId, Key};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::commands::{COMMANDS, OPERATORS_COMMANDS, check_deletion, protect};
+pub use self::commands::refusal_of_final;
+pub(crate) use self::commands::{COMMANDS, OPERATORS_COMMANDS, check_deletion, check_final, protect};
 use self::ledger::Till;
 pub(crate) use self::ledger::{add_surety, holder_at, is_visible, overdrafts};
 use crate::entry::Entry;

@@ -27,6 +27,10 @@ const KEYS: [(&str, &str); 10] = [
 const KEYS_OF_7: [(&str, &str); 1] =
     [("rewound", "XADD rewound 1-1 a b; XADD rewound 2-1 a c; XGROUP CREATE rewound g $; XGROUP SETID rewound g 1-1")];
 
+/// And protocol 8.
+const KEYS_OF_8: [(&str, &str); 2] =
+    [("sealed", "MESH FINAL DEL sealed"), ("sealed-member", "SADD sealed-member a; MESH FINAL SREM sealed-member b")];
+
 #[test]
 fn the_wire_agrees_with_its_saved_samples() {
     let add = |samples: Samples, ((key, commands), protocol): ((&'static str, &str), u8)| {
@@ -37,7 +41,8 @@ fn the_wire_agrees_with_its_saved_samples() {
         }
         samples.exact(key, postcard::to_stdvec(&cell.units(key)).unwrap())
     };
-    let keys = KEYS.map(|key| (key, 6)).into_iter().chain(KEYS_OF_7.map(|key| (key, 7)));
+    let keys =
+        KEYS.map(|key| (key, 6)).into_iter().chain(KEYS_OF_7.map(|key| (key, 7))).chain(KEYS_OF_8.map(|key| (key, 8)));
     let samples = keys.fold(Samples::default(), add);
     let revived = [
         ("revived-string", KEYS[0]),

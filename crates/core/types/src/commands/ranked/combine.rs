@@ -151,7 +151,11 @@ impl<'a> Source<'a> {
     }
 
     fn score(&self, unit: &Unit, closings: &[Closing]) -> Option<f64> {
-        Some(self.weight * if self.kind == Kind::Set { 1.0 } else { value::score(unit, closings)? })
+        let score = match self.kind {
+            Kind::Set => value::is_visible(unit, closings).then_some(1.0),
+            _ => value::score(unit, closings),
+        };
+        Some(self.weight * score?)
     }
 
     fn all(&self, keys: &mut Keys) -> Vec<Scored> {

@@ -1,12 +1,15 @@
-//! One key as one command sees it: of one type, and without what has expired.
+//! One key as one command sees it: of one type, and without what has expired or is sealed.
 //!
-//! Commands read and write through an [`Entry`], so none of them needs to know about deadlines or mixed types.
+//! Commands read and write through an [`Entry`], so none of them needs to know about deadlines, seals or mixed types.
+
+mod seals;
 
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
+use self::seals::Veil;
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Origin, Survivors, Unfinished};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
@@ -21,6 +24,10 @@ pub(crate) struct Entry<'a> {
     key: Screened<Screened<&'a mut dyn Key>>,
     /// What reads see, if some of the stored key has expired.
     survivors: Option<Box<Survivors>>,
+    /// What reads see, if the whole key is sealed.
+    veil: Option<Box<Veil>>,
+    /// Whether the key or its members may have seals.
+    has_seals: bool,
     tags: Tags,
     closings: Closings,
     /// The deadlines that this command's writes fall under. Known once it has begun to write.
@@ -55,7 +62,7 @@ impl<'a> Entry<'a> {
         if tags.has_expiry() && expiry::is_ended_by_this_write(stored) {
             stored.number_pending();
         }
-        let mut stored = Screened::erased(stored, tags);
+        let (mut stored, has_seals) = (Screened::erased(stored, tags), tags.has_seals());
         let mut survivors = tags.has_expiry().then(|| Survivors::take(&mut stored)).flatten();
         if let Some(survivors) = &mut survivors {
             tags = survivors.copied(&mut stored).map_or(tags, |copy| Tags::read(copy));
@@ -63,6 +70,8 @@ impl<'a> Entry<'a> {
         let mut entry = Self {
             key: Screened::open(stored),
             survivors,
+            veil: None,
+            has_seals,
             tags,
             closings,
             expiry: None,
@@ -73,6 +82,9 @@ impl<'a> Entry<'a> {
             has_added: false,
             has_removed: false,
         };
+        if has_seals {
+            entry.draw_veil();
+        }
         let result = work(&mut entry);
         entry.finish();
         entry.key.under.rest();
@@ -111,7 +123,7 @@ impl<'a> Entry<'a> {
 
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
-        read(expiry::shown(&mut self.key, &mut self.survivors).unit(name)?, &self.closings)
+        read(Self::shown_of(&mut self.veil, &mut self.key, &mut self.survivors).unit(name)?, &self.closings)
     }
 
     /// Gives the command's assignments this time, which decides between concurrent ones.
@@ -131,7 +143,7 @@ impl<'a> Entry<'a> {
 
     /// One unit with what has expired of it.
     pub(crate) fn stored_unit(&mut self, name: &[u8]) -> Option<&Unit> {
-        self.key.under.unit(name)
+        self.stored().unit(name)
     }
 
     pub(crate) fn has_unit(&mut self, name: &[u8]) -> bool {
@@ -179,32 +191,58 @@ impl<'a> Entry<'a> {
         if was_there {
             self.overwrite(name, b"");
             removal::remove_unit(self, name);
-            if let Some(precedence) = self.precedence
-                && [Kind::List, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
-            {
-                precedence.note_removal(Some(name));
-            }
+            self.note_taken(name);
+        } else if self.has_seals {
+            self.clear_losers(name);
         }
         was_there
     }
 
+    #[inline]
+    fn note_taken(&self, unit_name: &[u8]) {
+        if let Some(precedence) = self.precedence
+            && [Kind::List, Kind::Ranked].iter().any(|kind| unit_name.first() == Some(&kind.tag()))
+        {
+            precedence.note_removal(Some(unit_name));
+        }
+    }
+
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
     pub(crate) fn shown(&mut self) -> &mut dyn Key {
-        expiry::shown(&mut self.key, &mut self.survivors)
+        Self::shown_of(&mut self.veil, &mut self.key, &mut self.survivors)
+    }
+
+    #[inline]
+    fn shown_of<'k>(
+        veil: &'k mut Option<Box<Veil>>,
+        key: &'k mut Screened<Screened<&'a mut dyn Key>>,
+        survivors: &'k mut Option<Box<Survivors>>,
+    ) -> &'k mut dyn Key {
+        match veil {
+            Some(veil) => &mut veil.blank,
+            None => expiry::shown(key, survivors),
+        }
     }
 
     /// The same with what has expired, which a longer life may still bring back.
     pub(crate) fn stored(&mut self) -> &mut dyn Key {
-        &mut self.key.under
+        match &mut self.veil {
+            Some(veil) => &mut veil.blank,
+            None => &mut self.key.under,
+        }
     }
 
-    /// Removes the key in every type, with its expiry, and says whether it existed.
+    /// Removes the key in every type, with its expiry but not its seals, and says whether it existed.
     pub(crate) fn delete(&mut self) -> bool {
+        if self.is_veiled() {
+            self.behind_veil(Self::delete);
+            return false;
+        }
         let existed = self.exists();
         if let Some(precedence) = self.precedence.filter(|_| existed) {
             precedence.note_removal(None);
         }
-        if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() {
+        if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() || self.has_losers() {
             self.set_deleting(true);
             if self.survivors.is_some() {
                 let tags = index::tags(&mut self.key.under);
@@ -233,12 +271,13 @@ impl<'a> Entry<'a> {
 
     /// Makes way for a value that replaces the key whatever its type, as `SET` does. A value of this type stays.
     pub(crate) fn make_way_for(&mut self, kind: Kind, keeps_deadline: bool) {
+        self.end_key_seal();
         self.delete_ended();
         if self.tags.has_only(kind) {
             return;
         }
         self.begin_write();
-        if self.tags.kinds().any(|other| other != kind && self.shows(other)) {
+        if self.tags.kinds().any(|other| other != kind && self.shows(other)) || self.has_losers() {
             let deadline_ms = keeps_deadline.then(|| self.deadline_ms()).flatten();
             self.delete();
             if deadline_ms.is_some() {
@@ -287,6 +326,7 @@ impl<'a> Entry<'a> {
     /// Makes additions that end at this time, or never, whatever the key's deadline is. They take a dot of their own.
     pub(crate) fn write_until(&mut self, end_ms: Option<u64>, add: impl FnOnce(&mut Self)) {
         assert!(!self.has_added, "earlier additions would lose their deadline");
+        self.end_key_seal();
         self.begin_write();
         self.number_pending();
         let under_no_life = Rc::new(expiry::read(&mut self.key.under));
@@ -410,7 +450,8 @@ impl<'a> Entry<'a> {
 
     /// Ends a key that has lost its last member. What had expired before stays, for a longer life to keep.
     fn end_emptied(&mut self) {
-        if self.survivors.is_none() {
+        let has_losers = self.has_losers();
+        if self.survivors.is_none() && !has_losers {
             self.delete();
             return;
         }
@@ -421,7 +462,10 @@ impl<'a> Entry<'a> {
             });
         }
         hidden.iter().for_each(|name| _ = self.remove_unit(name));
-        expiry::remove_lives(&mut self.key.under);
+        // What lost to a seal keeps its end, since it shows again if a cell that lacks it ends the seal.
+        if !has_losers {
+            expiry::remove_lives(&mut self.key.under);
+        }
         self.expiry = None;
     }
 
@@ -462,6 +506,9 @@ impl Key for Entry<'_> {
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        if self.has_seals {
+            self.make_room_for_part(unit, part);
+        }
         if self.survivors.is_some() {
             match value::assigned_place(unit, part) {
                 Some([]) if unit == [Kind::Document.tag()] => self.delete_ended(),

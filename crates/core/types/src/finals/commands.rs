@@ -1,0 +1,67 @@
+//! The five commands of `MESH FINAL`. Each is the removal that it wraps, with another handler and another first word.
+
+use cellmesh_crdt::Key;
+use cellmesh_crdt::protocol::V8;
+use cellmesh_resp::{Args as Request, Reply};
+
+use crate::arguments::Args;
+use crate::command::{Command, Handler, KeyLayout, Keys};
+use crate::edge;
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+use crate::kind::Kind;
+
+/// The error for a command that stores or sends what an unfinished upgrade has brought.
+pub const UNFINISHED_UPGRADE: &str = "ERR this command works only after MESH UPGRADE FINISH";
+
+const PREFIX: &str = "mesh final ";
+
+const FINALS: [(&str, Handler); 5] = [
+    ("mesh final del", Handler::Many(KeyLayout::AllBut(0), delete)),
+    ("mesh final hdel", Handler::One(|entry, args| remove_members(entry, Kind::Hash, args))),
+    ("mesh final srem", Handler::One(|entry, args| remove_members(entry, Kind::Set, args))),
+    ("mesh final zrem", Handler::One(|entry, args| remove_members(entry, Kind::Ranked, args))),
+    ("mesh final edge.del", Handler::One(remove_edge)),
+];
+
+pub(crate) fn commands() -> impl Iterator<Item = Command> {
+    FINALS.into_iter().map(|(word, handler)| {
+        let plain = Command::all().find(|command| command.name == &word[PREFIX.len()..]);
+        plain.expect("it is in the table").made_final(word, handler)
+    })
+}
+
+/// Makes one word of the three that begin a final removal at this place of a request, so that [`Command::find`] knows it.
+#[inline]
+pub fn fuse_final(request: &mut Request, at: usize) {
+    if let Some([mesh, verb, name, ..]) = request.get(at..)
+        && mesh.eq_ignore_ascii_case(b"mesh")
+        && verb.eq_ignore_ascii_case(b"final")
+        && let Some((word, _)) =
+            FINALS.iter().find(|(word, _)| name.eq_ignore_ascii_case(&word.as_bytes()[PREFIX.len()..]))
+    {
+        request.drain(at..at + 2);
+        request[at] = word.as_bytes();
+    }
+}
+
+fn check_protocol(entry: &mut Entry) -> Outcome<()> {
+    entry.allows(V8).then_some(()).ok_or(Failure::new(UNFINISHED_UPGRADE))
+}
+
+fn delete(keys: &mut Keys, names: Args) -> Outcome {
+    keys.with(names[0], check_protocol)?;
+    Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::delete_finally)).count()))
+}
+
+fn remove_members(entry: &mut Entry, kind: Kind, members: Args) -> Outcome {
+    check_protocol(entry)?;
+    entry.expect(kind)?;
+    Ok(Reply::count(members.iter().filter(|member| entry.remove_finally(&kind.unit_name(member))).count()))
+}
+
+fn remove_edge(entry: &mut Entry, args: Args) -> Outcome {
+    check_protocol(entry)?;
+    entry.expect(Kind::Graph)?;
+    Ok(entry.remove_finally(&edge::unit_name(args[0], args[1])).into())
+}

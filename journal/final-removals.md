@@ -1,0 +1,46 @@
+# A removal that holds
+
+## The problem
+
+A new user closed a road, cancelled a shipment and dismissed a crew member at a depot, after a dark ship had made routine writes to each. Five of five removals were undone by the merge, and
+none was listed. That is the one rule at work: a removal takes only what its cell had seen. `MESH FINAL` is its one exception, and `docs/merging.md` has its table.
+
+## The design
+
+A final removal is the plain one, and a *seal*: an empty version beside the place. A place with a live seal reads as absent. A write that gives it a value first removes the seals and the losers that its cell has.
+
+So nothing compares dots or clocks. A write that has seen a seal has removed it, and so any value beside a live seal is concurrent with it. The merge rule, frames, the log, the store, couriers,
+backups, fills and reading ahead got no new code. Losers stay where they are, and `MESH CONFLICTS` lists them as it does a hidden type. When another cell ends the seal, they simply show, which gives the table's 11.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Where does a member's seal lie? | In the member's own unit. The stored index is derived unit by unit, so counts, ranks and reverse edges are right with no new tally, and none was free. | In a unit of its own, behind a screen as erasures are. A screened key has no stored index, so one closed road would make a large graph build its orders in memory. |
+| What kind of part is it? | One of the unit's counts, with a name that no number has. Plain removals, deadlines and erasures pass over counts, and the numbers' code passes over what it cannot name. | A plain part, or a new role of a number. Each needs an exemption in about ten places, and a missed one would take a seal silently. |
+| How does `DEL` keep members' seals? | It removes members one by one, or erases a large key. One more unit says that members may have seals, so other keys are still cleared with no scan. | Clearing the key and writing the seals again, as is done for cuts. A seal with a new dot is concurrent with the write that has ended it elsewhere, and hides that. |
+| When does a command end a key's seal? | At its first `put`. Until then it reads a blank key. | A rehearsal on a blank key, to see whether a value results. Commands on several keys open each more than once, and pops tell their cell of what they take. |
+| How is the command known? | The three words become one when the request is parsed. The command keeps the wrapped one's name, so rights, splitting, tokens, redirects and scripts need no case for it. | A builtin that calls the data path, with a case in each of some twenty places that look at a request. |
+
+## Collection
+
+A round's *stable* knowledge is what the interface asks for: every replica has reported it, has delivered what it had written before, and a horizon has passed. So a round removes stable seals.
+
+Where something has lost, it must stay hidden and listed. The keeper could copy the losers into notes and remove them. But that write is concurrent with a clerk's who reopens the road or clears the conflict, and the
+notes would outlive that. So the seal stays as the losers' marker, the round notes the time beside it, and 30 days later both go. The difference shows in one history only: a disk that is older than the horizon
+brings a write to a place that has listed losers. It loses too, where it would have shown.
+
+The 30 days count from that round and not from the removal. Otherwise a ship that was dark for three weeks would have its losers removed as soon as the horizon had passed. A round folds no counter that has lost, since
+the listing would then name the keeper and not the ship.
+
+## What the tests found
+
+- `SDIFF`, `SINTER` and `ZINTER` took any stored unit of a set for a member. The table's tests found both places, and the model now compares 34 reads with those of a cell that was simply given the result.
+
+`random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time.
+
+## Choices that the wording left open
+
+- A full disk takes it, as it takes the plain removal and `EXPIRE`, though it adds a record.
+- A member that ends a seal falls under its key's deadline, like any new member.
+- `STOCK.ADD` ends a key's seal. The cells' own moves of shares do not.
+- A final removal over keys at several cells runs in parts, as `DEL` does. Stock at the cell that is asked stops all parts. Stock at another stops only that part, and the reply is `UNCERTAIN`.
+- A merged change must be looked up before it is announced, to see whether it has lost. That happens only for keys that have a subscriber.
