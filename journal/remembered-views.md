@@ -32,8 +32,7 @@ The test counts the work: 20 writes and 20 reads of a fetched key of 100 parts w
 
 Held requests are still looked at again whenever the replica publishes. Keeping the write that each lacks, and waking it only for that, was not built.
 
-## Open
+## A dropped range
 
-Seed 52013080 fails that assertion as a home leaves a range: the remembered view hides a fetched member, and a new one shows it. We read that as the replica's knowledge having fallen with the drop, which the basis does not notice.
-The remembered view is then the right one, and a cell that has dropped a range serves no client there. That is not proven. Forgetting a range's views when it is dropped should end it. A release has no such assertion.
-`a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves` in `seeds` is expected to fail.
+Seed 52013080 failed that assertion as a home left a range. The basis noted only what the replica had not seen, as if knowledge could only rise, but a drop forgets it. A fetch's answer then met a view that hid a member which a new one showed.
+The basis now also has each actor's last fetched version that was seen. `a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves` in `seeds` failed without that.

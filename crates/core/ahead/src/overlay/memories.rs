@@ -25,13 +25,34 @@ pub(super) struct Worked {
 pub(super) struct Basis {
     /// The dots of the replica's key, in order. Those of the write that made it are still pending.
     dots: Vec<Dot>,
-    /// Each actor's first fetched version that the replica had not seen. Once it has, that shows only if the replica has it.
+    watershed: Watershed,
+}
+
+/// Which fetched versions the replica had seen. Those show only if it has them.
+#[derive(Clone, Default)]
+pub(super) struct Watershed {
+    /// Each actor's last that it had seen. It forgets them when it drops the range.
+    seen: Vector,
+    /// Each actor's first that it had not.
     unseen: Vector,
+}
+
+impl Watershed {
+    pub fn of(fetched: &Fetched, known: &Vector) -> Self {
+        let dots = versions(&fetched.delta().units).map(|version| version.dot);
+        let (seen, unseen): (Vec<_>, Vec<_>) = dots.sorted().partition(|dot| known.has(*dot));
+        let unseen = unseen.into_iter().dedup_by(|first, later| first.actor == later.actor).collect();
+        Self { seen: seen.into_iter().collect(), unseen }
+    }
+
+    fn holds(&self, known: &Vector) -> bool {
+        known.covers(&self.seen) && self.unseen.beyond(known).count() == self.unseen.len()
+    }
 }
 
 impl Basis {
     /// None for a key that is too large to be compared for each command, or that may change without a new dot.
-    pub fn of(local: &mut dyn Key, unseen: Vector) -> Option<Self> {
+    pub fn of(local: &mut dyn Key, watershed: Watershed) -> Option<Self> {
         let (mut dots, mut units, mut is_fit) = (Vec::new(), 0, true);
         local.scan(&[], &mut |unit| {
             units += 1;
@@ -42,16 +63,11 @@ impl Basis {
             is_fit &= units <= UNITS_MAX;
             if is_fit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
-        is_fit.then_some(Self { dots, unseen })
+        is_fit.then_some(Self { dots, watershed })
     }
 
-    pub fn unseen_of(fetched: &Fetched, known: &Vector) -> Vector {
-        let unseen = versions(&fetched.delta().units).map(|version| version.dot).filter(|dot| !known.has(*dot));
-        unseen.sorted().dedup_by(|first, later| first.actor == later.actor).collect()
-    }
-
-    pub fn unseen(&self) -> &Vector {
-        &self.unseen
+    pub fn watershed(&self) -> &Watershed {
+        &self.watershed
     }
 
     pub fn version_count(&self) -> usize {
@@ -80,7 +96,7 @@ impl Basis {
             });
             if holds { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
-        holds && dots.next().is_none() && self.unseen.beyond(known).count() == self.unseen.len()
+        holds && dots.next().is_none() && self.watershed.holds(known)
     }
 }
 
@@ -127,7 +143,8 @@ impl Memories {
     pub fn keep(&self, key: &Blob, fetched: Option<&Arc<Fetched>>, worked: Worked, basis: Basis) {
         let bytes = {
             let memo_bytes = worked.memo.as_ref().map_or(0, |memo| memo.memory_bytes());
-            let basis_bytes = size_of_val(&basis.dots[..]) + basis.unseen.memory_bytes();
+            let Watershed { seen, unseen } = &basis.watershed;
+            let basis_bytes = size_of_val(&basis.dots[..]) + seen.memory_bytes() + unseen.memory_bytes();
             size_of::<Memory>()
                 + key.len()
                 + worked.units.values().map(fetch::weight).sum::<usize>()

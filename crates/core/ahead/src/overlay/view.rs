@@ -12,7 +12,7 @@ use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Gathered, Key, KeyDelta,
 use cellmesh_crdt::{Part, Unit, Vector, Version, planted, probe};
 
 use super::Fetched;
-use super::memories::{Basis, Memories, Worked};
+use super::memories::{Basis, Memories, Watershed, Worked};
 
 /// Test builds work a remembered view out again, unless that would hide what remembering gains.
 const CHECKED_VERSIONS_MAX: usize = 32;
@@ -39,7 +39,7 @@ pub(super) fn write_beside<R>(
         }
     }
     for (draft, fetched) in [(merged, Some(fetched)), (plain, None)] {
-        if let Some(basis) = draft.unseen.and_then(|unseen| Basis::of(local, unseen)) {
+        if let Some(basis) = draft.watershed.and_then(|watershed| Basis::of(local, watershed)) {
             memories.keep(key, fetched, draft.worked, basis);
         }
     }
@@ -84,7 +84,7 @@ struct Draft {
     is_cleared: bool,
     needs_several_dots: bool,
     /// For the [`Basis`], unless the view cannot be remembered. The whole of it, if the view was.
-    unseen: Option<Vector>,
+    watershed: Option<Watershed>,
     basis: Option<Basis>,
 }
 
@@ -123,21 +123,22 @@ impl<'a> View<'a> {
                 worked.units.keys().for_each(|name| view.load(name));
                 assert_eq!(view.draft.worked.units, worked.units, "a remembered view is what a new one would be");
             }
-            view.draft = Draft { worked, unseen: Some(basis.unseen().clone()), basis: Some(basis), ..Draft::default() };
+            view.draft =
+                Draft { worked, watershed: Some(basis.watershed().clone()), basis: Some(basis), ..Draft::default() };
         } else {
             probe!("ahead: a view was worked out anew");
-            let unseen = view.merger.as_ref().map(|merger| Basis::unseen_of(merger.fetched, &known));
-            view.draft.unseen = Some(unseen.unwrap_or_default());
+            let watershed = view.merger.as_ref().map(|merger| Watershed::of(merger.fetched, &known));
+            view.draft.watershed = Some(watershed.unwrap_or_default());
         }
         view
     }
 
     /// Keeps what a read has worked out.
     pub fn remember(self, fetched: &Arc<Fetched>, memories: &Memories) {
-        let Draft { worked, edits, is_cleared, unseen, basis, .. } = self.draft;
+        let Draft { worked, edits, is_cleared, watershed, basis, .. } = self.draft;
         if edits.is_empty()
             && !is_cleared
-            && let Some(basis) = basis.or_else(|| Basis::of(self.under, unseen?))
+            && let Some(basis) = basis.or_else(|| Basis::of(self.under, watershed?))
         {
             memories.keep(&fetched.delta().key, Some(fetched), worked, basis);
         }
