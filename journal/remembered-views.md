@@ -35,4 +35,4 @@ Held requests are still looked at again whenever the replica publishes. Keeping 
 ## A dropped range
 
 Seed 52013080 failed that assertion as a home left a range. The basis noted only what the replica had not seen, as if knowledge could only rise, but a drop forgets it. A fetch's answer then met a view that hid a member which a new one showed.
-The basis now also has each actor's last fetched version that was seen. `a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves` in `seeds` failed without that.
+The basis now also has each actor's last fetched version that was seen. That seed then passed, and `memories.rs` has a test of it.

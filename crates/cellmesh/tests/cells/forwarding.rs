@@ -107,6 +107,7 @@ async fn keep_counting(cluster: &Cluster, cell: &str, key: String, stop: &Atomic
                 ensure!(count > seen, "{key} went back from {seen} to {count} in one session");
                 (seen, answered, lately) = (count, answered + 1, lately + i64::from(may_stop));
             } else {
+                println!("{key} at {cell}: {}", render(&reply));
                 (unsure, lately) = (unsure + i64::from(reply.error_code() == Some("UNCERTAIN")), 0);
             }
         }

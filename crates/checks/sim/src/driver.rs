@@ -327,7 +327,7 @@ impl World {
                 bytes,
             );
         }
-        if half == Half::Receive && self.happens(1, 4) {
+        if half == Half::Receive && self.happens(1, 4) && !self.keys.all.is_empty() {
             let key = self.random.random_range(0..self.keys.all.len());
             self.check_key(cell, key);
         }

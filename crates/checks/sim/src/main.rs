@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use cellmesh_sim::{Limping, Report, Script, run_both, run_sessions, shrink};
+use cellmesh_sim::{Limping, Report, Script, run_both, run_outage, run_sessions, shrink};
 use clap::Parser;
 use indicatif::ParallelProgressIterator;
 use rayon::prelude::*;
@@ -22,9 +22,8 @@ enum Command {
         /// The first
         #[arg(long, default_value_t = 0)]
         from: u64,
-        /// Only the second play of each, which checks the session guarantees
-        #[arg(long)]
-        sessions: bool,
+        #[command(flatten)]
+        plays: Plays,
     },
     /// Measure how requests fare while some depots are short of processors
     Limp(Limping),
@@ -34,7 +33,30 @@ enum Command {
     Trace {
         #[arg(value_parser = script_or_seed)]
         script: Script,
+        #[command(flatten)]
+        plays: Plays,
     },
+}
+
+#[derive(Clone, Copy, clap::Args)]
+#[group(multiple = false)]
+struct Plays {
+    /// Only the second play, which checks the session guarantees
+    #[arg(long)]
+    sessions: bool,
+    /// Only the third play, which checks that pools outlive a home
+    #[arg(long)]
+    outage: bool,
+}
+
+impl Plays {
+    fn run(self) -> fn(&Script, bool) -> Result<Report, String> {
+        match self {
+            Self { sessions: true, .. } => run_sessions,
+            Self { outage: true, .. } => run_outage,
+            _ => run_both,
+        }
+    }
 }
 
 fn script_or_seed(text: &str) -> Result<Script, String> {
@@ -47,10 +69,8 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| ()));
     }
     let passed = match command {
-        Command::Seeds { count, from, sessions } => {
-            run_seeds(from, count, if sessions { run_sessions } else { run_both })
-        }
-        Command::Trace { script } => run_both(&script, true)
+        Command::Seeds { count, from, plays } => run_seeds(from, count, plays.run()),
+        Command::Trace { script, plays } => plays.run()(&script, true)
             .map(|report| report.probes.keys().for_each(|probe| println!("reached {probe}")))
             .is_ok(),
         Command::Limp(plan) => {

@@ -312,7 +312,8 @@ impl World {
     pub(crate) fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         // Where streams run apart there are several threads, and one may find the router locked or keep a beat.
-        let is_left = self.limits.parts_streams && message.len().is_multiple_of(2);
+        let is_left =
+            (self.limits.parts_streams && message.len().is_multiple_of(2)) || self.network.contended.contains(&cell);
         let uptake = if is_left { Uptake::Later } else { Uptake::AtOnce };
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {

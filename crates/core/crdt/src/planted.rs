@@ -37,6 +37,8 @@ pub enum Bug {
     ForgottenForwards,
     /// A write does not wait for an earlier one that was given up.
     UnfencedWrite,
+    /// A request leaves without what connections ran themselves just before its range ceased to be local.
+    ForgottenOwnWrite,
 }
 
 impl Bug {
@@ -54,12 +56,13 @@ impl Bug {
     ];
 
     /// The same for those that only sessions which turn between homes can notice.
-    pub const OF_TURNS: [(Self, &'static str); 5] = [
+    pub const OF_TURNS: [(Self, &'static str); 6] = [
         (Self::ForgottenRead, "forgotten-read"),
         (Self::UnendedWitness, "unended-witness"),
         (Self::OvertakenRequest, "overtaken-request"),
         (Self::ForgottenForwards, "forgotten-forwards"),
         (Self::UnfencedWrite, "unfenced-write"),
+        (Self::ForgottenOwnWrite, "forgotten-own-write"),
     ];
 }
 

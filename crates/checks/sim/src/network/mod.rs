@@ -73,6 +73,8 @@ pub struct Network {
     pub(crate) blocked: BTreeSet<(usize, usize)>,
     /// The cells whose messages are lost, though their links stay up.
     pub muted: BTreeSet<usize>,
+    /// The cells whose links always find the router locked.
+    pub contended: BTreeSet<usize>,
     /// How much longer the messages of forwarding take, by sender and receiver. It must not fall while any is on its way.
     pub forward_delays: BTreeMap<(usize, usize), Duration>,
     /// The bytes of data links that have arrived, by sender and receiver.

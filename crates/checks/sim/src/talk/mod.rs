@@ -86,7 +86,8 @@ impl Talk {
         let mut random = Random::seed_from_u64(seed);
         let harsh_odds = [0.0, 0.3, 0.7][random.random_range(0..3)];
         let harsh = Turn::HARSH.into_iter().filter(|_| random.random_bool(harsh_odds));
-        let turns = Turn::MILD.into_iter().chain(harsh).collect();
+        let turns =
+            Turn::MILD.into_iter().chain(harsh).chain(Turn::ODD.into_iter().filter(|_| seed % 2 == 1)).collect();
         let (askers, has_long_turns) = ([(); 2].map(|()| random.random_range(world.all())), random.random());
         let (record, sessions, session_count, had_by, only_reads_at, later) = Default::default();
         let reach = Reach::new(&world);
@@ -224,6 +225,8 @@ impl Talk {
             self.session_count += 1;
             self.sessions.insert((cell, place), Session { id, socket, awaited: VecDeque::new() });
             let mode = ["MERGED", "MERGED", "LOCAL", "STRICT"][self.random.random_range(0..4)];
+            // Those beyond the pool are there to ask leaders.
+            let mode = if place < SESSIONS_PER_CELL { mode } else { "MERGED" };
             self.send((cell, place), &["MESH", "READS", mode], Vec::new());
         }
         if !matches!(verb, Verb::Add | Verb::Read) {
@@ -308,6 +311,18 @@ impl Talk {
             assert!(is_known || code == "UNCERTAIN", "request {id} got {text}");
             if is_known {
                 self.record.refuse(id);
+            } else if request.verb == Verb::Add {
+                let (set, request_count) = (request.set, self.record.requests.len());
+                let write = Answered {
+                    cell,
+                    set,
+                    member: id,
+                    is_removal: false,
+                    request_count,
+                    at: sent_at,
+                    keepers: Vec::new(),
+                };
+                self.reach.uncertain.push(write);
             }
             return;
         }
@@ -320,6 +335,7 @@ impl Talk {
         if !owed.added.is_empty() && !self.reach.is_whole_since(sent_at) {
             probe!("sim: a pool is owed a write during a fault");
         }
+        self.reach.note_removal((cell, request.set), (id, request.verb), self.record.requests.len());
         let mut changed = Vec::new();
         match (request.verb, &*text) {
             (Verb::Read, _) => self.record.read(id, &members_in(reply), &owed),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::record::{Member, Owed, RequestId};
+use super::record::{Member, Owed, RequestId, Verb};
 use crate::world::World;
 
 /// After a fault has ended, a link may take this long to be found dead and to be made again.
@@ -31,11 +31,23 @@ pub struct Reach {
     /// For each cell, until when each other may have been out of its reach.
     troubled_until: Vec<Vec<Duration>>,
     pub answered: Vec<Answered>,
+    /// The additions that got `UNCERTAIN`.
+    pub uncertain: Vec<Answered>,
 }
 
 impl Reach {
     pub fn new(world: &World) -> Self {
-        Self { troubled_until: vec![vec![Duration::ZERO; world.cells.len()]; world.cells.len()], answered: Vec::new() }
+        let troubled_until = vec![vec![Duration::ZERO; world.cells.len()]; world.cells.len()];
+        Self { troubled_until, answered: Vec::new(), uncertain: Vec::new() }
+    }
+
+    /// A request has been answered. An uncertain addition of its cell comes before it or never, while all stay in reach.
+    pub fn note_removal(&mut self, at: (usize, usize), (id, verb): (RequestId, Verb), request_count: RequestId) {
+        let is_taken = |it: &mut Answered| {
+            (it.cell, it.set) == at && it.request_count <= id && [Verb::Delete, Verb::Remove(it.member)].contains(&verb)
+        };
+        let taken = self.uncertain.extract_if(.., is_taken);
+        self.answered.extend(taken.map(|write| Answered { is_removal: true, request_count, ..write }));
     }
 
     /// Notes the faults that last. Call it before and after each step.

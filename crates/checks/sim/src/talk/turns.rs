@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
+use cellmesh_forward::succession_at;
 use itertools::Itertools;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::Talk;
 use super::record::Verb;
-use crate::{Action, SimLane, Step};
+use super::{SESSIONS_PER_CELL, Talk};
+use crate::{Action, SimLane, Step, TaskKind};
 
 /// It outlasts the waits of forwarding.
 const LONG_LAG: Duration = Duration::from_secs(6);
+/// A connection and its router have each had a turn by then.
+const MOMENT: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Turn {
@@ -39,11 +42,17 @@ pub enum Turn {
     /// The same, after it has written at another home than its first.
     RestartAfterDetour,
     Restore,
+    /// A home's connections mix plain writes with decisions, while its router's turns are long and its sync is late.
+    Duel,
+    /// A write outlasts its client's wait on a late link, and another connection then removes it.
+    Outlast,
 }
 
 impl Turn {
     /// Those that leave every cell in reach.
     pub const MILD: [Self; 6] = [Self::Slow, Self::Slow, Self::Late, Self::Starve, Self::Move, Self::Hold];
+    /// The same, in odd seeds.
+    pub const ODD: [Self; 5] = [Self::Duel, Self::Duel, Self::Duel, Self::Duel, Self::Outlast];
     pub const HARSH: [Self; 10] = [
         Self::LoseAnswers,
         Self::RestartAfterDetour,
@@ -115,11 +124,58 @@ impl Talk {
                 self.strike(step(Action::Restart, [asker, 0, 0]));
                 self.request(asker, 0, set, Verb::Read);
             }
+            Turn::Duel => {
+                let followers = succession_at(&self.world.map, position).into_iter().skip(1);
+                let followers = followers.map(|name| self.world.index_of(name)).chain([asker]).collect_vec();
+                self.duel(followers[if any % 4 == 0 { any % followers.len() } else { 0 }], set);
+            }
+            Turn::Outlast => {
+                self.hold_back_sync(&[SimLane::SyncBulk], LONG_LAG / 2 + time * 2);
+                homes.iter().for_each(|home| self.hold_back_forwarding(*home, asker, LONG_LAG / 2 + time / 2));
+                let Some(member) = self.request(asker, 0, set, Verb::Add) else { return };
+                self.pass(LONG_LAG / 6);
+                let copies = self.copies(set);
+                for home in homes.iter().filter(|it| copies[**it].as_ref().is_none_or(|it| !it.contains(&member))) {
+                    self.hold_back_forwarding(*home, asker, Duration::ZERO);
+                }
+                self.pass(LONG_LAG / 3);
+                self.request(asker, 1, set, if any % 3 == 0 { Verb::Delete } else { Verb::Remove(member) });
+                self.pass(LONG_LAG / 2);
+                self.request(asker, 2, set, Verb::Read);
+            }
             Turn::Restore => {
                 self.strike(step(Action::Backup, [home, 0, 0]));
                 self.later.push((self.world.now + time, step(Action::Restore, [home, any, 0])));
             }
         }
+    }
+
+    fn duel(&mut self, cell: usize, set: usize) {
+        let gap = self.world.limits.delay_max + self.world.limits.disk_time_max;
+        self.world.network.contended.insert(cell);
+        for _ in 0..4 {
+            let (first, second) = (SESSIONS_PER_CELL, self.random.random_range(0..SESSIONS_PER_CELL * 3));
+            [Verb::Add, Verb::Add, Verb::Add].into_iter().for_each(|verb| _ = self.request(cell, first, set, verb));
+            self.pass(gap * 8 + Duration::from_millis(150));
+            self.request(cell, first, set, Verb::Pop);
+            self.pass(MOMENT);
+            self.world.hold(cell, TaskKind::Route, true);
+            let pause = gap.mul_f64(self.random.random_range(1.0..6.0));
+            self.pass(pause);
+            // The leader's answers come, and the cell's own writes do not leave.
+            for (other, _) in self.world.links().filter(|(_, peer)| *peer == cell).collect_vec() {
+                self.world.hold_back(cell, other, &[SimLane::SyncBulk], self.world.now + gap * 6);
+            }
+            let last = self.record.members(set).pop().map_or(Verb::Delete, Verb::Remove);
+            let plain = [Verb::Add, Verb::Delete, Verb::Delete, last][self.random.random_range(0..4)];
+            for verb in [Verb::Read, plain, Verb::Pop, Verb::Add, Verb::Read].into_iter().take(3 + second % 3) {
+                self.request(cell, second, set, verb);
+            }
+            self.pass(MOMENT);
+            self.world.hold(cell, TaskKind::Route, false);
+            self.pass(gap * 8);
+        }
+        self.world.network.contended.remove(&cell);
     }
 
     fn announce_lag(&mut self, cell: usize, lag: Duration) {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{Script, run_sessions};
+use cellmesh_sim::{Script, run_outage, run_sessions};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 150;
+const OUTAGE_SEEDS: u64 = 52;
 /// Each planted bug shows in about one seed of a hundred, or in more.
 const SEEDS_MAX: u64 = 2000;
 
@@ -31,6 +32,13 @@ fn sessions_and_pools_see_their_past_in_the_first_seeds() {
     };
     let reached: BTreeSet<_> = (0..SEEDS).into_par_iter().flat_map_iter(probes_of).collect();
     assert_eq!(Vec::from_iter(PROBES.iter().filter(|probe| !reached.contains(*probe))), [&""; 0]);
+}
+
+#[test]
+fn pools_outlive_a_home_in_the_first_seeds() {
+    (0..OUTAGE_SEEDS).into_par_iter().for_each(|seed| {
+        run_outage(&Script::from_seed(seed), false).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    });
 }
 
 #[test]
@@ -79,7 +87,8 @@ fn each_planted_bug_of_turning_is_caught_by_the_check_that_it_breaks() {
     assert_caught(Bug::UnendedWitness, &["a session goes back"]);
     assert_caught(Bug::OvertakenRequest, &["a pipeline runs out of order"]);
     assert_caught(Bug::ForgottenForwards, &["a pool misses"]);
-    assert_caught(Bug::UnfencedWrite, &["a session misses its own removal"]);
+    assert_caught(Bug::UnfencedWrite, &["a session misses its own removal", "a pool misses an answered removal"]);
+    assert_caught(Bug::ForgottenOwnWrite, &["a session misses its own"]);
 }
 
 /// A known bug: see `journal/bugs/seeds-10-a-backup-brings-back-an-uncertain-write.md`.
@@ -89,18 +98,4 @@ fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_b
     let script = "seed 52005954 cores 2 fields 1 copies 2 keys 2 members 1: hold 2 0 2; wait 13; add 0; wait 1000; \
                   isolate 2; delete 2; add 2 1; wait 50; backup 2; heal 2; wait 300; wipe 2; wait 1000; restore 2";
     run_sessions(&script.parse().unwrap(), false).unwrap();
-}
-
-/// A known bug: see `journal/bugs/seeds-12-a-pop-passes-its-pipelines-deletion.md`.
-#[test]
-#[should_panic(expected = "a session misses its own removal")]
-fn a_pop_gives_no_member_that_its_pipeline_has_deleted() {
-    run_sessions(&Script::from_seed(52_009_276), false).unwrap();
-}
-
-/// A known bug: see `journal/remembered-views.md`.
-#[test]
-#[should_panic(expected = "a remembered view is what a new one would be")]
-fn a_remembered_view_is_what_a_new_one_would_be_as_a_home_leaves() {
-    run_sessions(&Script::from_seed(52_013_080), false).unwrap();
 }

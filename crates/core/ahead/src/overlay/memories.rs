@@ -171,3 +171,21 @@ impl Memories {
         let _dropped = std::mem::take(&mut *self.generations.lock());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Part, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_view_holds_only_while_the_replica_has_seen_the_same_fetched_versions() {
+        let dot = |sequence| Dot { actor: Actor(1), sequence };
+        let version = |sequence| Version { dot: dot(sequence), time_ms: 0, payload: Blob::default() };
+        let mut unit = Unit::named(Blob::default());
+        unit.set_all(vec![Part { name: Blob::default(), versions: vec![version(3), version(7)].into() }]);
+        let known = |sequence| Vector::from_iter([dot(sequence)]);
+        let watershed = Watershed::of(&Fetched::new(Blob::default(), known(0), known(9), vec![unit]), &known(5));
+        assert_eq!([0, 3, 6, 7].map(|sequence| watershed.holds(&known(sequence))), [false, true, true, false]);
+    }
+}

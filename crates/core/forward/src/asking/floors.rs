@@ -471,20 +471,39 @@ impl Floors {
     }
 
     /// Takes out what is lost. Returns the only places where that may have been seen, unless it may have been anywhere.
-    pub fn waive(&mut self, loss: &Loss, edition: u64) -> Option<BTreeSet<Place>> {
+    pub fn waive(&mut self, loss: &Loss, range: Stretch, edition: u64) -> Option<BTreeSet<Place>> {
         let cut = BTreeSet::from_iter(self.sightings.iter_mut().filter_map(|it| {
             let mut known = it.known.within(Stretch::RING);
             loss.cut(&mut known).then(|| it.known = Entries::Uneven(known)).map(|()| it.id)
         }));
-        loss.cut(&mut self.index.get_mut().top);
         // A replica that returns on the same link reports none of it again.
         self.forget_links();
+        self.confine(&loss.all_over(range));
         self.edition = edition;
         let (lost, keys) =
             (Spans::from_iter(loss.lost.iter().map(|(span, _)| span.clone())), self.index.get_mut().keys.iter());
         let concerned =
             keys.filter(|(at, floors)| lost.overlaps(&at.stretch.span()) && floors.iter().any(|id| cut.contains(id)));
         (!loss.cut(&mut self.base)).then(|| concerned.map(|(place, _)| *place).collect())
+    }
+
+    /// Takes this out of the sightings wherever they are no key's floor. A check looks only at the floors, so a fold would bring it back.
+    fn confine(&mut self, remnants: &Loss) {
+        let mut wholes = BTreeMap::new();
+        for it in &mut self.sightings {
+            let mut known = it.known.within(Stretch::RING);
+            if remnants.cut(&mut known) {
+                wholes.insert(it.id, (std::mem::replace(&mut it.known, Entries::Uneven(Knowledge::default())), known));
+            }
+        }
+        let index = self.index.get_mut();
+        for (place, id) in index.keys.iter().flat_map(|(place, floors)| floors.iter().map(move |id| (place, id))) {
+            wholes.entry(*id).and_modify(|(whole, known)| whole.add_to(known, place.stretch));
+        }
+        (index.top, index.top_id) = Default::default();
+        for it in &mut self.sightings {
+            wholes.remove(&it.id).into_iter().for_each(|(_, known)| it.known = Entries::Uneven(known));
+        }
     }
 
     /// The link's peer may no longer have what it has shown.

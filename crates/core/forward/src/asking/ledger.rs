@@ -45,6 +45,12 @@ impl LostPart {
 }
 
 impl Loss {
+    /// The same writers' entries, anywhere in a range.
+    pub fn all_over(&self, range: Stretch) -> Self {
+        let span = range.span();
+        Self { lost: vec![(span.clone(), self.lost.most(&span))].into(), kept: self.kept.clone() }
+    }
+
     /// Takes what is lost out of the knowledge, and returns whether it had any.
     pub fn cut(&self, knowledge: &mut Knowledge) -> bool {
         let pieces = self.lost.iter().flat_map(|(span, lost)| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Change;
+use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 
 use crate::leaders::{leader_among, others};
@@ -182,4 +183,28 @@ fn no_lock_or_entry_is_made_before_the_earlier_writes_of_its_tag() {
         assert_eq!(world.receive(client, 2), "OK; OK");
         world.delay(FIELD, late, Duration::ZERO);
     }
+}
+
+#[test]
+fn a_pop_follows_what_its_pipeline_has_run_here_though_the_range_is_just_ceasing_to_be_local() {
+    let mut world = World::new();
+    let first = cellmesh_forward::succession_at(&world.map, Position::of(b"{t}"))[0].as_str();
+    let [leader, home] = *world.homes("{t}").into_iter().sorted_by_key(|it| *it != first).collect_vec() else {
+        panic!()
+    };
+    assert_eq!(world.run_at(leader, "SADD {t}set a; SET {t}lock 1"), "1; OK");
+    world.replicate(leader, home);
+    let [other, client] = [(); 2].map(|()| world.connect(home));
+    assert_eq!(world.run(other, "GETDEL {t}none"), "nil");
+    world.send(other, "GETDEL {t}lock");
+    world.step();
+    // The leader's answer is left for the router's next turn, which then has the pop too.
+    world.sim.network.contended.insert(world.sim.index_of(&home.into()));
+    world.hold(home, TaskKind::Route, true);
+    world.pass(STEP * 10);
+    world.send(client, "DEL {t}set; SPOP {t}set");
+    world.hold(home, TaskKind::Route, false);
+    world.pass(STEP * 10);
+    world.replicate(home, leader);
+    assert_eq!(world.receive(client, 2), "1; nil");
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
 use cellmesh_crdt::planted::{Chore, chore_count};
+use cellmesh_crdt::{Border, Position};
 use cellmesh_forward::Lull;
 use cellmesh_map::Change;
+use cellmesh_replica::Source;
 use itertools::Itertools;
 
 use crate::detours::tell_all;
@@ -278,4 +279,44 @@ fn a_read_of_a_key_that_has_not_changed_takes_no_report() {
     assert_eq!(world.run_at(server, "INCR {t}new"), "1");
     assert_eq!(bytes_of(&mut world, "{t}old"), usual);
     assert!(bytes_of(&mut world, "{t}new") > usual + 16);
+}
+
+/// Has the depot use so many keys that its old floors are folded. Returns the longest wait, and whether it had to connect anew.
+fn fold_floors(world: &mut World, depot: &str) -> (Duration, bool) {
+    let (mut client, mut longest, mut was_closed) = (world.connect(depot), Duration::ZERO, false);
+    for key in 0..1100 {
+        let began = world.sim.now;
+        let mut reply = world.run(client, &format!("INCR {{t}}{key}"));
+        if world.is_closed(client) {
+            (client, was_closed) = (world.connect(depot), true);
+            reply = world.run(client, &format!("INCR {{t}}{key}:again"));
+        }
+        assert_eq!(reply, "1", "key {key}");
+        longest = longest.max(world.sim.now - began);
+    }
+    (longest, was_closed)
+}
+
+#[test]
+fn a_write_that_went_with_its_home_is_not_needed_again_when_its_floor_is_folded() {
+    let (mut world, [depot, server, _]) = settle();
+    assert_eq!(world.run_at(depot, "INCR {t}old"), "2");
+    world.isolate(server);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+    let (longest, was_closed) = fold_floors(&mut world, depot);
+    assert!(longest < LATE / 4 && !was_closed, "{longest:?}, {was_closed}");
+}
+
+#[test]
+fn a_folded_floor_that_no_home_in_reach_has_is_given_up_though_the_route_awaits_its_first_home() {
+    let (mut world, [depot, server, other]) = settle();
+    assert_eq!(world.run_at(depot, "INCR {t}old"), "2");
+    // The other home gets that key alone, so nothing that was shown is lost.
+    let (last, at) = (world[server].replica.published().history.end - 1, Position::of(b"{t}old"));
+    let frame = world[server].replica.history(last, 1).unwrap()[0].frame(Border::around(at..=at));
+    world[other].replica.accept(&frame, Source(1), world.clock(other)).unwrap();
+    world.isolate(server);
+    assert_eq!(world.run_at(depot, "GET {t}old"), "2");
+    let (longest, _) = fold_floors(&mut world, depot);
+    assert!(longest < LATE * 3, "{longest:?}");
 }

@@ -75,8 +75,12 @@ impl<W: Work> Router<W> {
                 self.sessions.land(&read).expect("its session was just found").put_back(read);
             }
         }
-        for index in held.into_iter().filter(|index| !self.routes.checked.contains(index)).collect::<Vec<_>>() {
-            self.routes.reckon(index, &mut self.peers, now);
+        // A check that is under way may only be looking for a better server.
+        for index in held {
+            if now >= self.routes.list[index].reckoned_until {
+                self.routes.list[index].reckoned_until = now + HELD_LONG;
+                self.routes.reckon(index, &mut self.peers, now);
+            }
         }
     }
 }
