@@ -102,15 +102,15 @@ async fn listings_queries_exports_and_followers_go_by_the_result() -> Result<()>
     write(&cluster, DEPOT, indexes).await?;
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate(SHIP, Cut::Reset);
-    write(&cluster, SHIP, r#"JSON.SET doc:1 $ {"s":"open"}; JSON.SET doc:2 $ {"s":"open"}; HSET row:1 s open t 1"#)
-        .await?;
-    write(&cluster, DEPOT, "MESH FINAL DEL doc:1 never; MESH FINAL HDEL row:1 s; MESH FINAL SREM nobody m").await?;
     let mut listeners = Vec::new();
     for cell in [DEPOT, SHIP] {
         let mut listener = cluster.connect(cell).await?;
         listener.run("PSUBSCRIBE __keyspace@0__:*").await?;
         listeners.push(listener.split());
     }
+    write(&cluster, SHIP, r#"JSON.SET doc:1 $ {"s":"open"}; JSON.SET doc:2 $ {"s":"open"}; HSET row:1 s open t 1"#)
+        .await?;
+    write(&cluster, DEPOT, "MESH FINAL DEL doc:1 never; MESH FINAL HDEL row:1 s; MESH FINAL SREM nobody m").await?;
     let changes: Value = serde_json::from_str(&cluster.run(SHIP, "MESH CHANGES $").await?)?;
     cluster.relay.heal();
 
@@ -122,7 +122,10 @@ async fn listings_queries_exports_and_followers_go_by_the_result() -> Result<()>
     }
     cluster.wait_until_caught_up().await?;
     cluster.run(DEPOT, "SET last 1").await?;
-    let due = [&["doc:2 json.set", "row:1 hset"][..], &["doc:1 del", "row:1 hdel"]];
+    let due = [
+        &["doc:2 json.set", "row:1 hset"][..],
+        &["doc:1 del", "doc:1 json.set", "doc:2 json.set", "row:1 hdel", "row:1 hset"],
+    ];
     for ((_requests, mut replies), due) in listeners.into_iter().zip(due) {
         let mut heard = Vec::new();
         while heard.last().is_none_or(|last| last != "last set") {
