@@ -30,7 +30,8 @@ const SYNC_TIME_MAX: Duration = Duration::from_secs(4);
 const TRIAL: Duration = Duration::from_secs(6);
 const REST: Duration = Duration::from_secs(30);
 
-/// A home with this many slow links is most likely short of time itself, and one more would only add to its work.
+/// A home with this many slow links is most likely short of time itself, and one more would only add to its work. A link to a home
+/// that has more slow links is that one's fault, and does not count.
 const SLOW_LINKS_MAX: usize = 2;
 
 impl Standing {
@@ -126,9 +127,21 @@ impl Relays {
         range: &Range,
         local: &Local,
     ) -> bool {
+        let slow_partners = |of: &CellId| {
+            Vec::from_iter(range.active_homes().filter(|home| *home != of && self.flow(of, home, local) == Flow::Slow))
+        };
+        let is_slow_itself = |end: &Member| {
+            let partners = slow_partners(&end.cell);
+            let thirds = partners.iter().filter(|home| ![&own.cell, &other.cell].contains(home));
+            thirds.filter(|home| slow_partners(home).len() <= partners.len()).count() >= SLOW_LINKS_MAX
+        };
         let mut best = Flow::Stuck;
         for hub in hubs.filter(|hub| self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)) {
-            best = best.min(self.flow(&hub.cell, &own.cell, local).max(self.flow(&hub.cell, &other.cell, local)));
+            // Its links to these two may be sound only because they carry nothing.
+            let at_best = if is_slow_itself(hub) { Flow::Slow } else { Flow::Sound };
+            best = best.min(
+                [own, other].map(|end| self.flow(&hub.cell, &end.cell, local)).into_iter().fold(at_best, Flow::max),
+            );
             if best == Flow::Sound {
                 return true;
             }
@@ -136,10 +149,6 @@ impl Relays {
         // A home that is being filled, or is handing over, is slow over any link.
         let minds_slowness = own.status == Status::Active && other.status == Status::Active;
         let is_resting = local.now.uptime < local.peers[&other.cell].relay.rests_until;
-        let is_slow_itself = |end: &Member| {
-            let thirds = range.active_homes().filter(|home| ![&own.cell, &other.cell].contains(home));
-            thirds.filter(|home| self.flow(&end.cell, home, local) == Flow::Slow).count() >= SLOW_LINKS_MAX
-        };
         best == Flow::Slow && (!minds_slowness || is_resting || is_slow_itself(own) || is_slow_itself(other))
     }
 

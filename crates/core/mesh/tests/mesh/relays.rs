@@ -93,6 +93,33 @@ fn nine_homes_go_round_a_tenth_that_is_congested() {
 }
 
 #[test]
+fn seven_homes_go_round_three_that_limp() {
+    const TURN: Duration = Duration::from_secs(3);
+    let mut world = World::new(10, 10, &[]);
+    world.settle();
+    world.run_for(A_WHILE);
+    let homes = world.homes(KEY);
+    let (limping, sound) = homes.split_at(3);
+    let sound = Vec::from_iter(sound.iter().map(String::as_str));
+    for turn in 0..12 {
+        // Their frames come every few seconds, so no link counts as stuck.
+        let until = world.now + TURN - TURN / 10;
+        for (slow, other) in limping.iter().cartesian_product(&homes).filter(|(slow, other)| slow != other) {
+            let (slow, other) = (world.index(slow), world.index(other));
+            world.hold_back(slow, other, &[SimLane::SyncBulk], until);
+            world.hold_back(other, slow, &[SimLane::SyncBulk], until);
+        }
+        let (end, count) = (world.now + TURN, sound.iter().map(|cell| world.known_writes(cell, KEY)).collect_vec());
+        assert!(sound.iter().all(|cell| world.write(cell, KEY)));
+        world.run_for(TURN / 2);
+        let has_all =
+            sound.iter().zip(count).all(|(cell, before)| world.known_writes(cell, KEY) >= before + sound.len());
+        assert!(has_all || turn < 3, "the sound homes waited in turn {turn}");
+        world.run_for(end - world.now);
+    }
+}
+
+#[test]
 fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
     for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
     {

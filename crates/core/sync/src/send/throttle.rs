@@ -112,7 +112,8 @@ impl Throttle {
         share.set_lagging(false);
     }
 
-    /// Whether the peer lags and is not waited for. Other homes should then not rely on it to pass writes on.
+    /// Whether new writes reach the peer far too late. No home should then rely on it to pass them on. That holds also while writers
+    /// wait for it, since only a way round can show that the others would keep up.
     pub fn is_left_behind(&self) -> bool {
         self.is_left_behind
     }
@@ -137,7 +138,7 @@ impl Throttle {
         };
 
         let is_mostly_late = share.deliveries().add(own_weight, lag == Lag::InTime, now);
-        self.is_left_behind = !has_backlog && !is_mostly_late && lag >= Lag::TooLong;
+        self.is_left_behind = !has_backlog && lag >= Lag::TooLong;
         let cargo = Cargo {
             has_backlog,
             is_lagging: lag >= Lag::TooLong && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST,
