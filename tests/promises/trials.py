@@ -22,6 +22,7 @@ from trials_deciding import absent_leaders, deciding, failing_leaders
 from trials_disks import emptying, nightly
 from trials_distances import long_pipelines, satellite
 from trials_ends import copied_ends
+from trials_finals import finals
 from trials_following import following, rescans
 from trials_merging import deadlines, documents
 from trials_messages import messages
@@ -300,6 +301,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             late_trims,
             late_claims,
             undeclared,
+            finals,
             long_pipelines,
             satellite,
             building,
