@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 /// A link is busy if it sends this many batches with clients' requests or answers within one period.
 const BUSY_BATCHES: u32 = 8;
 const PERIOD_MS: u64 = 32;
+/// The beat goes on for this many more. A cell that is held up sends few batches, and needs it most.
+const KEPT_PERIODS: u64 = 30;
 /// Fewer links gather their messages well enough by themselves.
 const BUSY_LINKS_MIN: u32 = 8;
 /// A beat is about one round trip, so a message waits half of one on average. The timer counts whole milliseconds.
@@ -41,7 +43,7 @@ impl Beat {
         let borne_ms = (round_trip + Duration::from_micros(500)).as_millis() as usize;
         for ((its_period, count), end) in self.counts.lock().iter_mut().zip(&self.ends).take(borne_ms) {
             *count = if std::mem::replace(its_period, period) == period { *count + 1 } else { 1 };
-            (*count >= BUSY_LINKS_MIN).then(|| end.store(period + 2, Relaxed));
+            (*count >= BUSY_LINKS_MIN).then(|| end.store(period + 1 + KEPT_PERIODS, Relaxed));
         }
     }
 
@@ -90,6 +92,13 @@ mod tests {
             }
         }
         hold.map(|hold| hold.as_micros())
+    }
+
+    #[test]
+    fn the_beat_outlasts_a_stall_and_ends_within_a_second() {
+        let beat = Beat::new(Instant::now());
+        (0..BUSY_LINKS_MIN).for_each(|_| beat.count_busy_link(0, Duration::from_millis(2)));
+        assert_eq!([500, 1000].map(|ms| beat.next(beat.start + Duration::from_millis(ms)).is_some()), [true, false]);
     }
 
     #[test]

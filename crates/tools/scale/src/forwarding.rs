@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use cellmesh_drill::bench;
-use cellmesh_harness::{Cluster, Shape};
+use cellmesh_harness::{Cluster, ClusterPlan, Shape};
 use clap::{Args, FromArgMatches};
 use itertools::Itertools;
 use tokio::time::sleep;
@@ -29,18 +29,17 @@ pub struct Forwarding {
 }
 
 impl Forwarding {
+    /// A link keeps the least round trip that it has had, so the lines are shaped first.
+    pub async fn start(&self, plan: ClusterPlan) -> Result<Cluster> {
+        let cluster = Cluster::provision(plan).await?;
+        let shape = Shape { bytes_per_second: None, round_trip: Duration::from_millis(self.round_trip_ms) / 2 };
+        cluster.names().iter().for_each(|cell| cluster.relay.shape(cell, shape));
+        cluster.serve_all().await.map(|()| cluster)
+    }
+
     pub async fn measure(&self, cluster: &Cluster, rate: u32) -> Result<()> {
         let names = cluster.names();
         ensure!((1..=names.len()).contains(&self.asking), "--asking must be from 1 to the number of depots");
-        let shape = Shape { bytes_per_second: None, round_trip: Duration::from_millis(self.round_trip_ms) / 2 };
-        names.iter().for_each(|cell| cluster.relay.shape(cell, shape));
-        // A link keeps the least round trip that it has had.
-        for cell in &names {
-            cluster.relay.isolate(cell, cellmesh_harness::Cut::Reset);
-        }
-        cluster.relay.heal();
-        cluster.wait_until_caught_up().await?;
-
         let total_rate = rate * self.asking as u32;
         let defaults = bench::Options::augment_args(clap::Command::new("bench")).try_get_matches_from(["bench"])?;
         let options = bench::Options {

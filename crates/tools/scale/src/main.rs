@@ -148,6 +148,7 @@ async fn main() -> Result<()> {
             );
             Cluster::attach(plan, &Remote { hosts: options.hosts.clone(), password })?
         }
+        None if let Case::Forwarding(case) = &options.case => case.start(plan).await?,
         None => Cluster::start(plan).await?,
     };
     cluster.wait_until_caught_up().await?;
