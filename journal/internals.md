@@ -231,7 +231,7 @@ after a restore, it has itself listed as leaving and hands over again.
 | in this order | a request for a range that the cell does not serve goes to |
 | --- | --- |
 | zone | a home in the cell's own zone |
-| team | Above 12 core cells with three copies, cells are dealt into three teams. A new cluster's slots have a home in each, and a cell uses its own team's. Moves do not keep this up. |
+| team | Above 12 core cells with three copies, cells are dealt into three teams. Nearly all of a new cluster's slots have a home in each, and a cell uses its own team's. The balancer keeps this up where it can. |
 | turn | each home for an equal share of the cells |
 
 - The choice is only a hint: a request carries what its session needs, and any replica holds it until it has that.
