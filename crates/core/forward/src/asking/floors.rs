@@ -33,7 +33,7 @@ const UNSORTED_MAX: usize = 4 * KEYS_MAX;
 /// With fewer than these, none is folded for its age.
 const SIGHTINGS_FEW: usize = 64;
 /// A floor crosses with each request that needs it, and the base only once.
-const DOTS_MAX: usize = 32;
+pub(super) const DOTS_MAX: usize = 32;
 /// A need names up to this many keys one by one.
 const KEYS_NAMED_MAX: usize = 16;
 /// Reading ahead can cut a replica's knowledge into thousands of stretches. A sighting is then only of its answer's keys.
@@ -202,6 +202,8 @@ pub(super) struct Floors {
     base: Knowledge,
     /// It changes with the base.
     edition: u64,
+    /// The link whose reports made all its last changes, and the edition before those. That link's peer needs no later one.
+    spared: Option<(u64, u64)>,
     /// Oldest first.
     sightings: VecDeque<Sighting>,
     /// For each link that any came over, those that have an extent. Both their ids and their extents rise.
@@ -235,7 +237,8 @@ impl Floors {
         if !self.base.covers_all(shown) {
             let had_base = self.base.is_empty() || find(&self.footings, link) == Some(Footing::Has);
             self.base.join(shown);
-            self.edition = edition;
+            let before = std::mem::replace(&mut self.edition, edition);
+            self.spared = self.spared.filter(|(its, _)| *its == link).or((before != 0).then_some((link, before)));
             self.footings.clear();
             self.footings.extend(had_base.then_some((link, Footing::Has)));
         }
@@ -256,7 +259,8 @@ impl Floors {
                 footing
             }
         };
-        if footing == Footing::Has { 0 } else { self.edition }
+        let spared = self.spared.filter(|(its, _)| *its == link.facts.id);
+        if footing == Footing::Has { 0 } else { spared.map_or(self.edition, |(_, edition)| edition) }
     }
 
     /// A replica is known to have more than it has reported.
@@ -517,6 +521,7 @@ impl Floors {
     /// The link has ended.
     pub fn forget_link(&mut self, link: u64) {
         self.lacks.retain(|(its, _)| *its != link);
+        self.spared.take_if(|(its, _)| *its == link);
         self.footings.retain(|(its, _)| *its != link);
         self.folded.retain(|(its, _)| *its != link);
     }
@@ -524,7 +529,7 @@ impl Floors {
     fn forget_links(&mut self) {
         self.index.get_mut().sort(&self.sightings);
         self.sightings.iter_mut().for_each(|it| it.extent = None);
-        (self.folded, self.footings) = Default::default();
+        (self.folded, self.footings, self.spared) = Default::default();
         self.draw_lines();
     }
 
@@ -540,6 +545,7 @@ impl Floors {
             index: RefCell::new(Index { keys, has_tags: index.has_tags, ..Index::default() }),
             folded: SmallVec::new(),
             footings: SmallVec::new(),
+            spared: None,
             lacks: self.lacks.clone(),
             ..*self
         }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_crdt::{Position, probe};
 
+use super::floors::DOTS_MAX;
 use super::order::{Sides, names_its_keys};
 use super::peers::{Destinations, PeerIndex};
 use super::place::Place;
@@ -56,12 +57,15 @@ impl LedTags {
 
 impl Route {
     /// Whether any home would do for a job on this route alone. Tokens, stock and decisions each belong to one.
+    ///
+    /// A range with many writers has no floors, only a base. With two homes in use, each would always lack what the other had just shown.
     #[inline]
     pub(super) fn may_steer<W: Work>(&self, job: &Job<W>, peers: &Destinations<W>, now: Duration) -> bool {
         let work = &job.work;
         !peers.is_field
             && self.own == Own::Nothing
             && !self.is_torn
+            && self.holders.len() <= DOTS_MAX
             && now >= self.unsteered_until
             && job.goal == Goal::Run
             && names_its_keys(job)
