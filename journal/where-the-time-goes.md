@@ -111,3 +111,4 @@ A pipeline's replies leave in order, and its keys lie at all 40 depots. So its p
 Are those in the command loops, the log, held requests or the network? That needs the real number of links and ships, so it takes the 61 machines again, with a build that records every slow round, commit and answer.
 
 That run's hosts limped, and it [collapsed in the calm](slowing-writers.md#one-limping-depot-stopped-the-fleet). So the next asks whether the cure holds, and whether steering's waits for copies set the tail, with its durations changed in turn.
+It held the calm, and collapsed when the shared tag moved. The third asks the same of a build that does not steer that tag, and forwards more cheaply.
