@@ -88,6 +88,42 @@ groups:
         labels: { severity: page }
         annotations: { summary: "At least half of the core cells have no link to {{ $labels.peer }}." }
 
+      - alert: MapCannotChange
+        expr: cellmesh_map_can_change == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.cell }} reaches no majority of the voters, so no lost copy is made anew and no cell or user can be shut out." }
+
+      - alert: SlotsShortOfCopies
+        expr: min(cellmesh_slots_short_of_copies) > 0
+        for: 30m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} slots have too few copies. `cellmesh slots` lists them." }
+
+      - alert: VoterDark
+        expr: min by (peer) (cellmesh_fleet_voter * cellmesh_fleet_dark) == 1
+        for: 20m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.peer }} is a dark voter that no other core cell has replaced." }
+
+      # These also cover field cells that cannot be scraped.
+      - alert: PeerRefusesWrites
+        expr: max by (peer) (cellmesh_fleet_writable) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.peer }} was full or had failed when it was last heard." }
+
+      - alert: PeerDiskNearlyFull
+        expr: min by (peer) (cellmesh_fleet_disk_free_bytes) < 1.5 * 1024 ^ 3
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.peer }} has under 1.5 GiB free. A field cell soon merges no more of others' writes." }
+
+      - alert: WritesStalled
+        expr: max by (peer) (cellmesh_fleet_stalled_seconds) > 15 * 60
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.peer }} is linked, but none of its unsent writes has arrived for 15 minutes." }
+
       - alert: BacklogNeedsACourier
         expr: max by (peer) (cellmesh_fleet_backlog_seconds) > 12 * 3600
         for: 30m

@@ -40,6 +40,7 @@ from trials_scripts import scripts
 from trials_shared import scramble, throng
 from trials_sizes import sizes
 from trials_trims import late_claims, late_trims, trims
+from trials_trouble import quorums, vitals
 from trials_undeclared import undeclared
 from trials_users import revoking, roster
 from trials_whole import whole, whole_or_lost
@@ -287,6 +288,8 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             emptying,
             roster,
             revoking,
+            quorums,
+            vitals,
             bulk_return,
             convoy,
             bulk_move,

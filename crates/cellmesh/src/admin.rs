@@ -128,7 +128,7 @@ fn list_cells(client: &mut Client) -> Result<Vec<Value>> {
 }
 
 fn is_settled(cell: &Value) -> bool {
-    (cell["state"] == "linked" && cell["at_limit"].is_null()) || cell["state"] == "retired"
+    (cell["state"] == "linked" && cell["at_limit"].is_null() && cell["writable"] != false) || cell["state"] == "retired"
 }
 
 /// Puts the most urgent first, and leaves what a core cell holds to `cellmesh slots`.
@@ -139,6 +139,9 @@ fn for_people(mut cells: Vec<Value>) -> Vec<Value> {
         (is_settled(cell), heard_ms.is_none(), cell["tier"] != "core", is_linked, Reverse(backlog_bytes))
     });
     cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
+    // The table is wide enough without a column that is seldom needed.
+    let plain = cells.iter_mut().filter(|cell| cell["disk_replaced"] == false).filter_map(Value::as_object_mut);
+    plain.for_each(|cell| _ = cell.remove("disk_replaced"));
     cells
 }
 

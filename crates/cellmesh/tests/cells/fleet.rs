@@ -11,7 +11,7 @@ use crate::data::Crates;
 use crate::leaving::at;
 use crate::{output_of, plan, start};
 
-async fn fleet(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
+pub async fn fleet(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
     cluster.connect(cell).await?.run("MESH FLEET").await?.json()
 }
 
@@ -23,7 +23,11 @@ async fn wait_for_fleet(cluster: &Cluster, unlinked: &[(&str, &str)]) -> Result<
         .wait_for(&format!("the core cells to agree on {unlinked:?}"), || async {
             let mut fleets = Vec::new();
             for core in &cores {
-                fleets.push(fleet(cluster, core).await?);
+                let mut rows = fleet(cluster, core).await?;
+                ensure!(rows.iter().all(|row| row["disk_free_bytes"].is_u64() || row["state"] != "linked"), "{rows:?}");
+                // Other tests keep changing it, and a cell's own row has the present figure.
+                rows.iter_mut().for_each(|row| row["disk_free_bytes"] = Value::Null);
+                fleets.push(rows);
             }
             ensure!(fleets.iter().all_equal() && fleets[0].len() == cluster.names().len(), "{fleets:?}");
             let rows = fleets[0].iter().filter(|row| row["state"] != "linked").cloned().collect_vec();
@@ -164,7 +168,7 @@ async fn a_retired_cell_says_so_in_the_dark_and_after_a_restart_until_it_is_admi
     is_retired(false).await
 }
 
-async fn row_of(cluster: &Cluster, asked: &str, name: &str) -> Result<Option<Value>> {
+pub async fn row_of(cluster: &Cluster, asked: &str, name: &str) -> Result<Option<Value>> {
     Ok(fleet(cluster, asked).await?.into_iter().find(|row| row["name"] == name))
 }
 
@@ -183,6 +187,8 @@ async fn a_cell_that_has_never_started_is_shut_out_until_it_is_admitted() -> Res
             "OK no cell of that name has joined"
         );
     }
+    let printed = at(&cluster, "core-1", &["retire", "tablet", "--force"], output_of).await?;
+    assert!(printed.contains("OK no cell of that name has joined"), "{printed}");
     cluster.kill("core-1").await?;
     cluster.serve("core-1").await?;
     for cell in ["laptop", "spare"] {

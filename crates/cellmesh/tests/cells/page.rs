@@ -1,10 +1,11 @@
 //! The status page in a real browser.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, PATIENCE, Shape, command, wait_for};
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, PATIENCE, Shape, Tier, command, wait_for};
+use itertools::Itertools;
 
 use crate::browser::{DESK, PHONE, Tab};
 use crate::data::{Crates, noise, placement, run_all};
@@ -248,4 +249,81 @@ async fn enter_finds_the_conflicts_of_a_key_that_looks_like_a_pattern() -> Resul
         tab.wait_for_text("#conflicts", key).await?;
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_two_of_four_depots_the_page_names_the_short_slots_and_the_frozen_map() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(4, 0))).await?;
+    let tab = open(&cluster, "core-1", DESK).await?;
+    tab.wait_for_text("#attention", "Nothing").await?;
+    tab.wait_for_text("#cells", "core-4 linked core, voter").await?;
+    let slots = cluster.connect("core-1").await?.slots().await?;
+    let is_kept = |home: &&String| ["core-1", "core-2"].contains(&home.as_str());
+    let single = slots.iter().filter(|slot| slot.homes.iter().filter(is_kept).count() == 1).map(|slot| slot.id);
+    cluster.kill("core-3").await?;
+    cluster.relay.isolate("core-4", Cut::BlackHole);
+    let harms = tab.wait_for_text("#harms", "The map cannot change.").await?;
+    tab.wait_for_text("#harms", "Dark, of its 4 voters: core-3, core-4.").await.context(harms)?;
+    let short = format!("16 slots are short of copies. With 1 copy in reach: {}.", single.format(", "));
+    tab.wait_for_text("#harms", &short).await?;
+    tab.wait_for_text("#balancer", "waiting for a majority").await?;
+
+    cluster.run("core-1", "MESH RESTOREVOTERS").await?;
+    for cell in ["core-3", "core-4"] {
+        cluster.change_map("core-1", command!["MESH", "RETIRE", cell, "FORCE"]).await?;
+        cluster.wait_for_reply("core-1", command!["MESH", "ACCEPTLOSS", cell], "OK").await?;
+    }
+    tab.wait_for_text("#counts", "2 linked 2 retired").await?;
+    let harms = tab.wait_for_text("#harms", "16 slots are short of copies. With 2 copies in reach: 0, 1, 2").await?;
+    assert!(!harms.contains("cannot change") && !tab.text("#attention").await?.contains("Nothing"), "{harms}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_names_a_replaced_disk_whose_refill_waits_for_a_majority() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(4, 0))).await?;
+    Crates { count: 100, size_bytes: 1000 }.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("core-4", Cut::Reset);
+    cluster.kill("core-3").await?;
+    cluster.wipe("core-3")?;
+    cluster.serve("core-3").await?;
+    for cell in ["core-3", "core-1"] {
+        let tab = open(&cluster, cell, DESK).await?;
+        tab.wait_for_text("#harms", "The disk of core-3 was replaced. Its refill waits for a majority").await?;
+        tab.wait_for_text("#counts", "1 dark 1 merging 2 linked").await?;
+        tab.wait_for_text("#attention", "core-3 merging on a new disk").await?;
+        tab.wait_for_text("#harms", "16 slots are short of copies. With 1 copy").await?;
+        if cell == "core-1" {
+            cluster.relay.heal();
+            tab.wait_for_text("#counts", "4 linked").await?;
+            tab.wait_for_text("#losses", "The disk of core-3 was replaced on").await?;
+            cluster
+                .wait_for("the harms to end", async || (tab.count("#harms p").await? == 0).then_some(()).context(""))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ships_page_dates_a_pause_of_all_depots_by_its_last_link() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(5, 0).with(CellPlan::field("ship", ["{east}"])))).await?;
+    let tab = open(&cluster, "ship", DESK).await?;
+    tab.wait_for_text("#attention", "Nothing").await?;
+    // By now its first links, to other depots than its home, are old news.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let (depots, paused_at) = (cluster.names_in(Tier::Core), Instant::now());
+    depots.iter().try_for_each(|depot| cluster.pause(depot))?;
+    let harms = tab.wait_for_text("#harms", "This cell has no link to a depot. The last link ended").await?;
+    let seconds: u64 = harms.split(' ').find_map(|word| word.parse().ok()).context("no time")?;
+    assert!(harms.contains(" s ago") && seconds <= paused_at.elapsed().as_secs() + 5, "{harms}");
+    tab.wait_for_text("#cells", "no answer").await?;
+    for _ in 0..4 {
+        let text = tab.text("main").await?;
+        assert!(!text.contains("never heard") && !text.contains("dark for"), "{text}");
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    depots.iter().try_for_each(|depot| cluster.resume(depot))?;
+    tab.wait_for_text("#attention", "Nothing").await.map(drop)
 }

@@ -52,6 +52,7 @@ impl Map {
             Change::Retire(cell) | Change::RetireByForce(cell) => self.retire(cell)?,
             Change::Enrol(cell) if self.lacks_voter(cell) => self.policy_mut().voters.push(cell.clone()),
             Change::Enrol(_) => {}
+            Change::Reseat { from, to } => self.reseat(from, to),
             Change::RetireAmong(cell, others) => {
                 if let Some(other) = others.iter().find(|other| self.cell(other).is_some_and(|it| it.is_retired())) {
                     return Err(Refusal::RetiredMeanwhile(other.clone()));

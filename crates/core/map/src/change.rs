@@ -138,6 +138,13 @@ pub enum Change {
         /// The new entries.
         edits: Settings,
     },
+    /// The balancer replaces voters that are lost. It has no effect once the map has other voters.
+    Reseat {
+        /// The voters that it was planned on.
+        from: Vec<CellId>,
+        /// Most of those, and then the heirs of the rest.
+        to: Vec<CellId>,
+    },
 }
 
 impl Change {

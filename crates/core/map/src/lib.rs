@@ -37,6 +37,7 @@ pub use diff::{Diff, DiffError};
 pub use limits::{Limit, Limits};
 pub use lost_homes::LostHome;
 pub use map::{ClusterId, Map, RANKS_PER_PRIORITY, Slot, SlotId, VOTERS_MAX, Version, generation_at, generation_of};
+pub use membership::has_most_of;
 pub use placement::first_voters;
 pub use range::{Member, Range, Status};
 pub use rate::Rate;

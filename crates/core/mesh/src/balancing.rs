@@ -106,6 +106,9 @@ impl Balancing {
             busy.map(|cell| (cell.clone(), self.hot_looks.get(&cell).map_or(1, |looks| looks + 1))).collect();
         let briefly_busy = self.hot_looks.iter().filter(|(_, looks)| **looks < local.config.hot_looks_min);
         observations.briefly_busy = briefly_busy.map(|(cell, _)| cell.clone()).collect();
+        if let Some(change) = map.plan_voters(&observations).filter(|_| !proposals.has_open(&Origin::Voters)) {
+            proposals.open(change, Origin::Voters, local);
+        }
         let step = map.plan(&observations, &local.config.balance);
         if let Some(step) = step.filter(|_| !proposals.has_open(&Origin::Balancer)) {
             probe!("mesh: the balancer took a step");

@@ -51,8 +51,8 @@ mod wire;
 pub use clock::TimeSource;
 pub use config::Config;
 pub use fleet::{
-    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Program, Release, Row,
-    TransactionNotes, Usage, Versions,
+    CHECKUP_PERIOD, Checkup, Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Program,
+    Release, Row, TransactionNotes, Usage, Versions, Vitals,
 };
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};

@@ -48,6 +48,8 @@ pub(crate) enum Origin {
     /// One of this cell's duties, which looks at the map instead.
     Duty,
     Balancer,
+    /// The balancer's change of the voters, which must not hold up its other steps.
+    Voters,
     /// A part of the mesh, which [takes](Proposals::take_checked) it.
     Check,
     /// This cell's collection rounds, which look at the map too.

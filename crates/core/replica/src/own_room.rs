@@ -127,3 +127,18 @@ impl Replica {
         Err(if fits_later { Refusal::Busy } else { Refusal::DiskFull })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_is_a_tenth_of_the_disk_or_a_gibibyte_if_that_is_less() {
+        for (total_bytes, own_bytes) in [(250 << 20, 25 << 20), (10 << 30, 1 << 30), (4 << 40, 1 << 30)] {
+            let space = Space { free_bytes: 0, reserve_bytes: 0, total_bytes };
+            for inflow in [Inflow::Merged, Inflow::Ahead] {
+                assert!((own_bytes..=own_bytes * 5 / 4).contains(&space.floor_for(inflow)), "{space:?}");
+            }
+        }
+    }
+}

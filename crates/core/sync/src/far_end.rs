@@ -47,6 +47,8 @@ pub(crate) struct Flight {
     pub frames: Vec<SentFrame>,
     pub weight: usize,
     pub wire_bytes: usize,
+    /// Whether it has more than knowledge.
+    pub has_writes: bool,
 }
 
 /// A batch that is packed very tightly counts for more than its bytes, since later frames wait until it is merged.
@@ -190,6 +192,7 @@ impl FarEnd {
             }
             self.credit_used_bytes -= flight.credit_bytes();
             self.batches_confirmed += 1;
+            self.counters.pieces_confirmed += u64::from(flight.has_writes);
             self.confirmed_weight += flight.weight as u64;
             self.confirmed_bytes += flight.wire_bytes as u64;
         }

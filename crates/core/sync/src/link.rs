@@ -647,6 +647,11 @@ impl LinkSync {
         Duration::from_millis(peer.incoming.milliseconds.max(peer.outgoing.milliseconds))
     }
 
+    /// What the link has done so far.
+    pub fn counters(&self) -> crate::Counters {
+        self.peer.lock().counters
+    }
+
     /// The state of the link.
     pub fn status(&self, replica: &Replica) -> Status {
         let (spans, published) = (self.spans(), replica.published());

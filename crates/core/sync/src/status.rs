@@ -29,6 +29,8 @@ pub struct Counters {
     pub chunks_sent: u64,
     /// Frames that the peer rejected.
     pub frames_rejected: u64,
+    /// Batches with some part of a write that the peer has confirmed.
+    pub pieces_confirmed: u64,
 }
 
 /// A span that a link has started again with no shortcuts, since it made no progress there.

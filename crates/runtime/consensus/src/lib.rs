@@ -91,6 +91,13 @@ impl Consensus {
         self.node.committed.subscribe()
     }
 
+    /// If this cell votes just now: the voters of which it needs a majority, in two sets while those are changing.
+    pub fn electorate(&self) -> Vec<Vec<CellId>> {
+        let greeting = self.node.greeting();
+        let sets = greeting.voters.iter().filter(|_| greeting.is_voter() && self.node.raft().is_some());
+        sets.map(|set| set.iter().map(|id| id.cell.clone()).collect()).collect()
+    }
+
     /// Has the voters make a change, and returns the map's version after it. A retry inside may apply it twice.
     pub async fn propose(&self, change: Change) -> Result<u64, ProposeError> {
         self.node.submit(Command::Change(change)).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
-use cellmesh_map::Map;
+use cellmesh_map::{Change, Map, has_most_of};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::{RaftMetrics, ServerState};
@@ -78,6 +78,9 @@ impl Node {
     pub async fn lead(&self, command: Command, elect: bool) -> Option<Outcome> {
         let ledger = self.ledger();
         let raft = self.raft_of(&ledger).await?;
+        if self.would_outrun_raft(&command) {
+            return None;
+        }
         if !raft.is_leader() {
             if !elect || !self.greeting().is_voter() {
                 return None;
@@ -98,6 +101,13 @@ impl Node {
         let outcome = timeout(self.pace.of(WRITE_WAIT), writes).await.ok()?;
         self.news.notify_one();
         self.save_stamps().await.ok().and(outcome)
+    }
+
+    /// The map must go on naming most of Raft's voters, also while Raft has yet to follow an earlier change. Voters that
+    /// knew none of those would found a second group.
+    fn would_outrun_raft(&self, command: &Command) -> bool {
+        let Command::Change(Change::Reseat { to, .. }) = command else { return false };
+        !self.greeting().voters.iter().all(|set| has_most_of(to, set.iter().map(|id| &id.cell)))
     }
 
     /// It differs between the voters, so that only one stands after a split vote.

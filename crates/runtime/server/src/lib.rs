@@ -6,6 +6,7 @@ mod archive;
 mod archives;
 mod background;
 mod cell;
+mod checkups;
 mod clients;
 mod clock;
 mod consensus;

@@ -14,12 +14,13 @@ use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position, RING, Spans, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, Map, Settings, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
-    Shortage, Ticket, View, is_awaited, is_routine, refusal_as_retired,
+    Checkup, Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError,
+    RoundsConfig, Shortage, Ticket, View, is_awaited, is_routine, refusal_as_retired,
 };
 use cellmesh_net::{Handler, Lane, Link, NetError, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use cellmesh_sync::Status;
+use itertools::Itertools;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until, timeout_at};
@@ -64,6 +65,7 @@ enum Input {
     CarriedSettings(Vec<u8>, oneshot::Sender<Option<Settings>>),
     SettingsToCarry(oneshot::Sender<Vec<Vec<u8>>>),
     Slow(bool),
+    Checkup(Checkup),
     Withheld(Spans),
     UnsentBytes(u64),
     Sought(BTreeSet<CellId>),
@@ -83,7 +85,8 @@ struct Inputs {
 
 impl Inputs {
     fn send(&self, input: Input) {
-        let may_wait = matches!(&input, Input::Message(_, message, _) if is_routine(message));
+        let may_wait = matches!(&input, Input::Message(_, message, _) if is_routine(message))
+            || matches!(input, Input::Checkup(_));
         let has_client = match &input {
             Input::Message(_, message, _) => is_awaited(message),
             input => matches!(input, Input::Shortage(..) | Input::Propose(..) | Input::Verdict(..)),
@@ -137,6 +140,7 @@ impl MeshHandle {
             memory_bytes: Some(*memory_bytes),
             links_pack: true,
             rounds: RoundsConfig::for_horizon(settings.cluster.horizon),
+            lost_after: planted_loss_time().unwrap_or(Config::default().lost_after),
             ..Config::default()
         };
         let mut mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
@@ -241,6 +245,11 @@ impl MeshHandle {
         self.inputs.send(Input::Slow(is_slow));
     }
 
+    /// Says how this cell is, so that the fleet can show it.
+    pub(crate) fn note_checkup(&self, checkup: Checkup) {
+        self.inputs.send(Input::Checkup(checkup));
+    }
+
     /// Names the core cells whose links are to be carried if they cannot be dialed.
     pub(crate) fn seek(&self, cells: BTreeSet<CellId>) {
         self.inputs.send(Input::Sought(cells));
@@ -315,6 +324,13 @@ impl MeshHandle {
     pub fn consensus(&self) -> Option<&Arc<Consensus>> {
         self.consensus.as_ref()
     }
+}
+
+/// A test build can have the balancer give a cell up after seconds.
+fn planted_loss_time() -> Option<Duration> {
+    let is_planted =
+        cellmesh_crdt::planted::ENABLED && std::env::var("CELLMESH_PLANT").is_ok_and(|it| it == "early-loss");
+    is_planted.then_some(Duration::from_secs(6))
 }
 
 fn rest_max(view: &View) -> Duration {
@@ -504,6 +520,7 @@ impl Driver {
                 Input::UnsentBytes(bytes) => self.mesh.handle_unsent_bytes(bytes),
                 Input::Withheld(spans) => self.mesh.handle_withheld(spans),
                 Input::Slow(is_slow) => self.mesh.handle_slow(is_slow),
+                Input::Checkup(checkup) => self.mesh.handle_checkup(checkup, now),
                 Input::CarriedSettings(signed, caller) => drop(caller.send(self.mesh.handle_carried_settings(&signed))),
                 Input::SettingsToCarry(caller) => drop(caller.send(self.mesh.settings_to_carry())),
                 Input::Hold(what) => self.mesh.handle_tag(&what),
@@ -654,6 +671,11 @@ impl Driver {
             tracing::warn!(%error, "delete this file, or the loss of every voter's disk will look like a first start");
         }
         let earlier = self.view.send_replace(view.clone());
+        if let Some((old, new)) = earlier.map.as_ref().zip(view.map.as_ref()).filter(|_| self.consensus.is_some())
+            && old.voters() != new.voters()
+        {
+            tracing::info!(voters = %new.voters().iter().join(", "), "the map has other voters");
+        }
         if view.clock_origin_ms.is_some() && earlier.clock_origin_ms.is_none() {
             tracing::warn!("this machine's clock is far off; the cell goes by the core cells' time instead");
         }

@@ -15,6 +15,7 @@ use cellmesh_settings::Address;
 use cellmesh_sync::Status;
 use serde_json::{Map, Value, json};
 
+use crate::checkups::disk_free_bytes;
 use crate::unsent::Unsent;
 use crate::{Clock, MeshHandle, Storage, Syncer};
 
@@ -53,11 +54,10 @@ impl CellHost {
     fn describe_disk(&self) -> [(&str, Value); 16] {
         let replica = self.storage.replica();
         let health = replica.health();
-        let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
         [
             ("writable", json!(health.is_ok())),
             ("disk", json!(health.map_or_else(|refusal| refusal.to_string(), |()| "ok".into()))),
-            ("disk_free_bytes", json!(free_bytes)),
+            ("disk_free_bytes", json!(disk_free_bytes(&self.data_path))),
             ("data_displaced", json!(self.displacement.is_seen())),
             ("handovers_waiting", json!(self.displacement.handovers_waiting())),
             ("damaged_spans", json!(replica.damaged().len())),
@@ -97,7 +97,11 @@ impl Host for CellHost {
         let (mut fleet, view) = (self.mesh.fleet(), self.mesh.view().borrow().clone());
         let Some(map) = &view.map else { return fleet };
         let is_core = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.is_core());
-        let Some(own) = Arc::make_mut(&mut fleet).cells.get_mut(&view.cell) else { return fleet };
+        let shown = Arc::make_mut(&mut fleet);
+        let vitals = Arc::make_mut(&mut shown.vitals).entry(view.cell.clone()).or_default();
+        vitals.is_writable = self.storage.replica().health().is_ok();
+        vitals.disk_free_bytes = disk_free_bytes(&self.data_path);
+        let Some(own) = shown.cells.get_mut(&view.cell) else { return fleet };
         // The board has only what links tell, and no link tells of writes in the dark.
         let unlinked_bytes = self.unsent.bytes();
         own.has_unsent_writes |= unlinked_bytes > 0;
@@ -158,6 +162,8 @@ impl Host for CellHost {
         // Whoever sees a link up may count on `STRICT` reads to wait for it.
         peers.iter_mut().for_each(|peer| _ = peer.link.take_if(|link| !self.ahead.heeds_link(link.id().0)));
         let moving_slots = map.as_ref().map(|map| map.slots().filter(|slot| fleet.is_moving(map, slot)).count());
+        let is_core = self.mesh.consensus().is_some();
+        let short_slots = map.as_ref().map(|map| map.slots().filter(|slot| fleet.is_short_of_copies(map, slot)));
         let peers = peers
             .iter()
             .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some())
@@ -183,6 +189,10 @@ impl Host for CellHost {
             ("uptime_seconds", json!(self.clock.now().uptime.as_millis() as f64 / 1000.0)),
             ("key_uses", json!(self.storage.replica().use_count())),
             ("moving_slots", json!(moving_slots)),
+            ("voter", json!(map.as_ref().is_some_and(|map| map.voters().contains(&view.cell)))),
+            ("stalled_seconds", json!(fleet.stalled_seconds(&view.cell))),
+            ("map_can_change", json!(is_core.then(|| fleet.map_can_change && !view.is_retired))),
+            ("slots_short_of_copies", json!(short_slots.filter(|_| is_core).map(Iterator::count))),
             ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),

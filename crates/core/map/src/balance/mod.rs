@@ -10,6 +10,7 @@ mod planner;
 mod repair;
 mod returns;
 mod size;
+mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Map, SlotId, Stretch, Version};
+use crate::{Cell, Change, Map, SlotId, Stretch, Version};
 use planner::Planner;
 pub use returns::{LARGE_TAG_HOLDERS_MAX, MERGE_COST};
 
@@ -181,12 +182,10 @@ pub struct Step {
 impl Map {
     /// The balancer's next step, if it has one. Copies come first, then a disk that fills, a new cell, then widely held tags, load, merging and bytes.
     pub fn plan(&self, observations: &Observations, config: &BalanceConfig) -> Option<Step> {
-        let mut planner = Planner::new(self, observations, config);
-        // A cell that hears only a minority may be the one that is cut off.
-        let has_majority = planner.burdens.len() * 2 > self.cells().filter(|cell| cell.takes_slots()).count();
-        if !self.is_balancing() || !has_majority {
+        if !self.may_balance(observations) {
             return None;
         }
+        let mut planner = Planner::new(self, observations, config);
         let duties = [
             repair::replace_lost,
             size::spare_disks,
@@ -202,6 +201,18 @@ impl Map {
         let duties = &duties[..if self.is_strained(observations, config) { URGENT_DUTIES } else { duties.len() }];
         let reason = duties.iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
         Some(Step { reason, version: self.version, changes: planner.changes })
+    }
+
+    /// A cell that hears only a minority may be the one that is cut off.
+    fn may_balance(&self, observations: &Observations) -> bool {
+        let in_service = self.cells().filter(|cell| cell.takes_slots()).count();
+        self.is_balancing() && self.reporting_cells(observations).count() * 2 > in_service
+    }
+
+    /// The cells in service that have reported.
+    fn reporting_cells(&self, observations: &Observations) -> impl Iterator<Item = &Cell> {
+        let cells = self.cells().filter(|cell| cell.takes_slots() && cell.disk.is_some());
+        cells.filter(|cell| observations.reports.contains_key(cell.name()))
     }
 
     /// Whether much of either tier is merging. Each move is work for every cell, and load says little at such a time.

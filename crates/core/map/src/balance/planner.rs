@@ -64,8 +64,7 @@ impl<'a> Planner<'a> {
     }
 
     fn weigh(&mut self) {
-        let cells = self.map.cells().filter(|cell| cell.takes_slots() && cell.disk.is_some());
-        let cells = cells.filter(|cell| self.observations.reports.contains_key(cell.name()));
+        let cells = self.map.reporting_cells(self.observations);
         let mut burdens: BTreeMap<_, _> = cells.map(|cell| (cell.name().clone(), Burden::default())).collect();
         for slot in self.map.slots() {
             let (heat, bytes) = (self.heat(slot), self.bytes(slot));

@@ -9,6 +9,7 @@ mod forgetting;
 mod recall;
 mod teams;
 mod unjoined;
+mod voters;
 
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, Status, first_voters};

@@ -172,6 +172,11 @@ impl Board {
         map.ranges().flat_map(in_range).collect()
     }
 
+    pub fn last_core_cell_heard(&self, map: &Map) -> Option<&CellId> {
+        let is_core = |name: &CellId| map.cell(name).is_some_and(|cell| cell.is_core() && !cell.is_retired());
+        self.partings.iter().filter(|(name, _)| is_core(name)).max_by_key(|(_, it)| it.at_ms).map(|(name, _)| name)
+    }
+
     pub fn losses(&self, map: &Map) -> Vec<Loss> {
         let mut lost: BTreeMap<(u64, &CellId), Spans> = BTreeMap::new();
         for (Run { cell, .. }, awaited) in self.unsent.iter() {

@@ -29,6 +29,10 @@ impl Roster {
             Message::Facts(facts) if local.peers[from].tier == Tier::Core => self.learn(facts, from),
             Message::LostDisks(told) if local.peers[from].tier == Tier::Core => self.learn_lost_disks(&told),
             Message::Memory(word) => self.learn_memory(from, word, local.peers[from].tier),
+            Message::Vitals(rows) => {
+                let is_in_core = local.is_core() && local.peers[from].tier == Tier::Core;
+                self.learn_vitals(from, rows, is_in_core, local.map().map(AsRef::as_ref));
+            }
             message => drop(self.with_roster(|roster, around| roster.hear(from, message, around), tree, local)),
         }
     }

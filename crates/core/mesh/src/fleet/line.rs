@@ -46,9 +46,9 @@ pub(super) struct Line {
 }
 
 impl Line {
-    /// A new link has yet to show that it has no backlog. A disk that the map does not have yet is still to be filled.
+    /// A new link has yet to show that it has no backlog.
     pub fn link(&self) -> LinkState {
-        let is_merging = self.readings < 2 || self.announced.is_none() || self.is_overdue || self.backlog.seconds > 0;
+        let is_merging = self.readings < 2 || self.is_overdue || self.backlog.seconds > 0;
         let is_merging =
             is_merging || self.owed.as_ref().is_some_and(|(_, at)| self.readings >= at + OWED_READINGS_MAX);
         let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
@@ -78,7 +78,7 @@ impl Line {
 
     pub fn needs_reading(&self) -> bool {
         let is_waiting = self.owed.is_some() || self.fresh.stretch_count() + self.waiting.stretch_count() > 0;
-        self.link().is_merging || self.is_put_off || is_waiting
+        self.link().is_merging || self.announced.is_none() || self.is_put_off || is_waiting
     }
 
     /// The peer has this on its disk.

@@ -15,6 +15,7 @@ mod lost_disks;
 mod memories;
 mod orders;
 mod parts;
+mod quorums;
 mod report;
 mod retired_disks;
 mod roster;
@@ -24,6 +25,7 @@ mod table;
 mod telling;
 mod unsent;
 mod versions;
+mod vitals;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,9 +43,11 @@ pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
 pub use self::rows::Row;
 pub use self::versions::{Program, Release, Versions};
+pub use self::vitals::{CHECKUP_PERIOD, Checkup};
 use crate::notebook::State;
 use crate::peers::{Dials, Peer};
 pub(crate) use crate::wire::fleet::Message;
+pub use crate::wire::fleet::Vitals;
 
 /// The rest of the cell, as the roster needs it.
 struct Surroundings<'a> {
@@ -65,6 +69,10 @@ struct Surroundings<'a> {
 impl Surroundings<'_> {
     fn is_home_of(&self, range: &Range) -> bool {
         range.member(self.own.name()).is_some_and(Member::is_staying_home)
+    }
+
+    fn has_replaced_disk(&self) -> bool {
+        self.own.disk.is_some_and(|disk| disk != self.notes.disk)
     }
 
     /// The version that announced the disk that the linked cell runs on, if the map has that disk.

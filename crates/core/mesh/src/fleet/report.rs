@@ -1,11 +1,12 @@
 //! The fleet as one immutable value, and the questions that it answers together with the map.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::{Cell, Map, Slot, Standing, Stretch};
 
-use super::{Program, Usage, Versions};
+use super::{Program, Usage, Versions, Vitals};
 pub use crate::wire::fleet::{Loss, Objection};
 
 /// What is known of every cell. Linked core cells agree on it. A field cell knows only the cells that it dials.
@@ -17,6 +18,10 @@ pub struct Fleet {
     pub losses: Vec<Loss>,
     /// The hash tags that holds were given as, such as `{east}`.
     pub tags: BTreeMap<Stretch, String>,
+    /// What each cell has last told of itself.
+    pub vitals: Arc<BTreeMap<CellId, Vitals>>,
+    /// At a core cell: whether a change that is sent to it would be made.
+    pub map_can_change: bool,
 }
 
 /// What is known of one cell.
@@ -82,6 +87,11 @@ impl Fleet {
     /// Whether working links are known to lead to the cell.
     pub fn is_linked(&self, name: &CellId) -> bool {
         self.cells.get(name).is_some_and(|contact| contact.is_linked)
+    }
+
+    /// For how long the cell has been heard with unsent writes, of which no piece has arrived.
+    pub fn stalled_seconds(&self, name: &CellId) -> u64 {
+        self.vitals.get(name).filter(|_| self.is_linked(name)).map_or(0, |vitals| vitals.stalled_seconds)
     }
 
     /// What is known to stand in the way of retiring the cell. That there is nothing proves nothing.

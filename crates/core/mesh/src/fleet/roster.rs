@@ -18,12 +18,14 @@ use super::memories::Memories;
 use super::retired_disks::RetiredDisks;
 use super::sole::SoleWrites;
 use super::unsent::{Run, backlog_elsewhere, forgotten_runs, own_writes_lacked};
+use super::vitals::{Checkup, Readings};
 use super::{
-    Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Program, Surroundings, parts, telling,
+    Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Program, Surroundings, parts, quorums,
+    telling,
 };
 use crate::NotebookError;
 use crate::notebook::{read, write};
-use crate::wire::fleet::MemoryWord;
+use crate::wire::fleet::{MemoryWord, Reading};
 
 const NOTE: &str = "mesh/fleet";
 const TESTIMONIES_NOTE: &str = "mesh/testimonies";
@@ -61,6 +63,7 @@ pub(crate) struct Roster {
     told_losses: Vec<Loss>,
     sole_writes: SoleWrites,
     memories: Memories,
+    readings: Readings,
     pub calls: Calls,
     pub held_back: HeldBack,
     /// Whether a peer has reached its quota since the last review, or no longer has.
@@ -106,6 +109,7 @@ impl Roster {
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
         roster.retired_disks = RetiredDisks::open(replica)?;
         roster.memories = Memories::open(replica)?;
+        roster.readings = Readings::open(replica)?;
         roster.damaged_run = replica.loss()?.map(|loss| loss.run);
         roster.lost_disks = Arc::new(roster.found_disks.clone());
         Ok(roster)
@@ -121,6 +125,7 @@ impl Roster {
         self.outbox.retain(|(to, _)| to != cell);
         self.held_back.forget(cell);
         self.memories.forget(cell);
+        self.readings.forget(cell);
         self.is_changed = true;
     }
 
@@ -201,7 +206,9 @@ impl Roster {
     /// The linked cell has this on its disk.
     pub(super) fn note_known(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
         if let Some(line) = self.lines.get_mut(cell).filter(|_| around.own.is_core()) {
+            let before = line.announced;
             line.note_known(cell, theirs, around);
+            self.is_changed |= line.announced != before;
         }
     }
 
@@ -264,6 +271,15 @@ impl Roster {
         self.is_changed = true;
     }
 
+    /// The same for its readings.
+    pub fn learn_vitals(&mut self, from: &CellId, rows: Vec<(CellId, Reading)>, is_in_core: bool, map: Option<&Map>) {
+        self.readings.hear(from, rows, is_in_core, map);
+    }
+
+    pub fn note_checkup(&mut self, checkup: Checkup, uptime: Duration) {
+        self.readings.note_checkup(checkup, uptime);
+    }
+
     /// A field cell can be stolen, so it is believed only about itself, its neighbours and what it holds.
     pub(super) fn hear(&mut self, from: &CellId, message: Message, around: &Surroundings) {
         let (map, is_from_core) = (around.map, around.peers[from].tier == Tier::Core);
@@ -288,7 +304,7 @@ impl Roster {
                 let is_believed = |disk: &LostDisk| near.contains(&disk.cell) && disk.fate.is_found_by_its_cell();
                 disks.into_iter().filter(is_believed).for_each(|disk| self.find(disk, None, around));
             }
-            Message::LostDisks(_) | Message::Found(_) | Message::Memory(_) => {}
+            Message::LostDisks(_) | Message::Found(_) | Message::Memory(_) | Message::Vitals(_) => {}
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
@@ -379,16 +395,44 @@ impl Roster {
             (self.is_changed, self.look_at) = (false, uptime + NEWS_GAP);
             self.look(around);
         }
+        if self.readings.due_at().is_some_and(|at| uptime >= at) {
+            self.pass_on_vitals(around);
+        }
         let has_news = (around.own.is_core() || self.board.unsent.is_waiting()) && around.known != self.reviewed;
         let is_waiting = self.sole_writes.needs_reading || self.lines.values().any(Line::needs_reading);
         let times = [
             self.held_back.poll(&mut self.outbox, around),
             self.calls.has_news().then_some(uptime),
+            self.readings.due_at(),
             self.is_changed.then_some(self.look_at),
             (has_news || is_waiting).then_some(self.read_at),
             around.own.is_core().then_some(self.save_at.max(self.look_at)),
         ];
         times.into_iter().flatten().min()
+    }
+
+    fn pass_on_vitals(&mut self, around: &Surroundings) {
+        self.outbox.extend(self.readings.pass_on(&self.lines, &self.board, around));
+        if !Arc::ptr_eq(&self.readings.shown, &self.fleet.vitals) {
+            // A restart must not make a cell one that was never heard.
+            if self.readings.shown.len() > self.fleet.vitals.len() {
+                self.save_soon(around);
+                self.is_changed = true;
+            }
+            self.fleet = Arc::new(self.with_vitals(Fleet::clone(&self.fleet), around));
+        }
+    }
+
+    fn with_vitals(&self, fleet: Fleet, around: &Surroundings) -> Fleet {
+        let (own, vitals) = (around.own, self.readings.shown.clone());
+        let map_can_change =
+            own.is_core() && quorums::map_can_change(own.name(), around.map, &self.board.sightings, &vitals);
+        Fleet { vitals, map_can_change, ..fleet }
+    }
+
+    fn save_soon(&mut self, around: &Surroundings) {
+        let cell_count = if around.own.is_core() { around.map.cells().count() as u32 } else { 0 };
+        self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);
     }
 
     fn send_calls(&mut self, around: &Surroundings) {
@@ -450,9 +494,9 @@ impl Roster {
 
     fn take_reading(&mut self, around: &Surroundings) {
         for (cell, line) in &mut self.lines {
-            let before = line.link();
+            let before = (line.link(), line.announced);
             line.take_reading(cell, &mut self.board.unsent, around);
-            self.is_changed |= line.link() != before;
+            self.is_changed |= (line.link(), line.announced) != before;
         }
         self.board.unsent.review(around);
         self.is_changed |= self.board.unsent.has_news();
@@ -496,9 +540,9 @@ impl Roster {
         self.strike_returned_disks(around);
         self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
         self.outbox.extend(self.memories.look(&self.board, &self.linked, around));
+        self.readings.note_look();
         if self.board.has_lasting_news() {
-            let cell_count = if around.own.is_core() { around.map.cells().count() as u32 } else { 0 };
-            self.save_at = self.save_at.min(self.saved_at + SAVE_GAP_PER_CELL * cell_count);
+            self.save_soon(around);
         }
         if around.now.uptime >= self.save_at {
             self.save(around);
@@ -535,7 +579,13 @@ impl Roster {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
         let (is_unwritable, is_slow) = (self.is_unwritable, self.is_slow);
-        let direct = in_service.map(|(cell, line)| (cell.clone(), LinkState { is_unwritable, is_slow, ..line.link() }));
+        let direct = in_service.map(|(cell, line)| {
+            // A link in the core counts at the end that tells of it. So a disk that is still to be filled is told there.
+            let is_in_core = around.own.is_core() && around.map.cell(cell).is_some_and(Cell::is_core);
+            let is_to_fill = if is_in_core { around.has_replaced_disk() } else { line.announced.is_none() };
+            let link = line.link();
+            (cell.clone(), LinkState { is_unwritable, is_slow, is_merging: link.is_merging || is_to_fill, ..link })
+        });
         let relayed =
             self.lines.values().flat_map(|line| line.relayed.iter().map(|cell| (cell.clone(), line.link_behind())));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
@@ -543,7 +593,13 @@ impl Roster {
 
     fn publish(&mut self, around: &Surroundings) {
         let (map, is_core) = (around.map, around.own.is_core());
-        let is_shown = |cell: &&Cell| is_core || self.linked.contains(cell.name()) || around.dials.wants(cell.name());
+        // It tells since when a field cell has been cut off, whichever others that is trying just now.
+        let last_depot = (!is_core).then(|| self.board.last_core_cell_heard(map)).flatten();
+        let last_depot = last_depot.filter(|_| around.peers.values().all(|peer| peer.tier != Tier::Core));
+        let is_shown = |cell: &&Cell| {
+            let name = cell.name();
+            is_core || self.linked.contains(name) || around.dials.wants(name) || last_depot == Some(name)
+        };
         let all = || self.board.contacts((map, &self.lost_disks), map.cells().filter(is_shown), &self.linked);
         let losses = if is_core { self.board.losses(map) } else { self.told_losses.clone() };
         let fleet = if is_core && self.is_fleet_current && !self.board.tags.has_news() {
@@ -553,8 +609,9 @@ impl Roster {
             debug_assert_eq!(fleet.cells, all());
             fleet
         } else {
-            Fleet { cells: all(), losses, tags: self.board.named_tags() }
+            Fleet { cells: all(), losses, tags: self.board.named_tags(), ..Fleet::default() }
         };
+        let fleet = self.with_vitals(fleet, around);
         self.is_fleet_current = true;
         if fleet != *self.fleet {
             self.fleet = Arc::new(fleet);
@@ -580,6 +637,7 @@ impl Roster {
         if !versions.is_empty() {
             write(around.replica, VERSIONS_NOTE, &versions).ok();
         }
+        self.readings.save(around.replica);
         (self.saved_at, self.save_at) = (around.now.uptime, around.now.uptime + SAVE_PERIOD);
     }
 }

@@ -29,6 +29,13 @@ pub struct Row<'a> {
     bytes_today: Option<u64>,
     /// The limit that it has reached.
     at_limit: Option<&'static str>,
+    voter: bool,
+    /// These two are as last heard.
+    writable: Option<bool>,
+    disk_free_bytes: Option<u64>,
+    stalled_seconds: u64,
+    /// Whether it runs on another disk than the map has for it, which only the voters can change.
+    disk_replaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -68,15 +75,18 @@ impl Fleet {
         let row = |cell: &'a Cell| {
             let (contact, held) = (self.cells.get(cell.name())?, listed.get(cell.name()));
             let stretches = held.into_iter().flat_map(Spans::iter).filter_map(Stretch::around);
+            let (vitals, stalled_seconds) = (self.vitals.get(cell.name()), self.stalled_seconds(cell.name()));
+            let disk_replaced = contact.is_linked && vitals.is_some_and(|vitals| vitals.is_disk_replaced);
+            let is_merging = contact.is_merging || stalled_seconds > 0 || disk_replaced;
             Some(Row {
                 name: cell.name(),
                 tier: cell.spec.tier,
-                state: state(cell, contact),
+                state: state(cell, &Contact { is_merging, ..*contact }),
                 last_heard: if contact.is_linked { Some(now_ms - now_ms % 1000) } else { contact.heard_ms },
                 backlog_bytes: contact.backlog_bytes,
                 seconds_left: contact.is_linked.then_some(contact.seconds_left),
                 holds: stretches.map(|stretch| self.name_hold(stretch)).collect(),
-                unsent_writes: contact.has_unsent_writes,
+                unsent_writes: contact.has_unsent_writes || stalled_seconds > 0,
                 drain: (cell.standing == Standing::Drained).then(|| held.map_or(Drain::Done, |_| Drain::UnderWay)),
                 zone: cell.spec.zone.as_deref(),
                 release: contact.versions.program.release().map(|release| release.to_string()),
@@ -88,6 +98,11 @@ impl Fleet {
                     .then_some(Limit::Knowledge)
                     .or(contact.is_at_quota().then_some(Limit::Daily))
                     .map(Limit::word),
+                voter: map.voters().contains(cell.name()),
+                writable: vitals.map(|vitals| vitals.is_writable),
+                disk_free_bytes: vitals.and_then(|vitals| vitals.disk_free_bytes),
+                stalled_seconds,
+                disk_replaced,
             })
         };
         map.cells().filter_map(row).collect()

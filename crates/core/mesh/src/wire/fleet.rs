@@ -46,6 +46,36 @@ pub(crate) enum Message {
     CallFor(Call, Purpose),
     /// About the cells' budgets of memory.
     Memory(MemoryWord),
+    /// The latest readings of these cells, unless they were told on this link before.
+    Vitals(Vec<(CellId, Reading)>),
+}
+
+/// What only a cell itself can tell of its health.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Whether its disk takes its clients' writes.
+    pub is_writable: bool,
+    /// What is free there, if that can be told.
+    pub disk_free_bytes: Option<u64>,
+    /// For how long it has been heard with unsent writes, of which no piece has arrived.
+    pub stalled_seconds: u64,
+    /// Whether it runs on another disk than the map has for it.
+    pub is_disk_replaced: bool,
+    /// The first positions of the ranges that list it as a current home, and that it does not serve.
+    pub unserved: Vec<Position>,
+    /// If it votes just now: the voters of which it needs a majority, in two sets while those are changing.
+    pub electorate: Vec<Vec<CellId>>,
+}
+
+/// One cell's vitals at one time. Of two, the greater is the later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// Rises at the cell that keeps the table whenever another run speaks. So no clock orders them.
+    pub run_count: u64,
+    pub run: u32,
+    /// Rises within a run.
+    pub number: u64,
+    pub vitals: Vitals,
 }
 
 /// All sizes are in bytes.

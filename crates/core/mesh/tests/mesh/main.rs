@@ -25,5 +25,6 @@ mod settings;
 mod spread;
 mod stock;
 mod trust;
+mod vitals;
 mod vouchers;
 mod world;

@@ -14,7 +14,8 @@ use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Job};
 use crate::work::Work;
 
-pub(super) fn slots(map: &Map, fleet: &Fleet) -> Value {
+/// Only a core cell knows which homes are linked.
+pub(super) fn slots(map: &Map, fleet: &Fleet, is_core: bool) -> Value {
     let describe = |slot: &Slot| {
         json!({
             "id": slot.id,
@@ -24,6 +25,8 @@ pub(super) fn slots(map: &Map, fleet: &Fleet) -> Value {
             "moving": fleet.is_moving(map, slot),
             "joining": slot.homes.iter().filter(|home| !map.is_current(slot, home)).collect_vec(),
             "leaving": map.former_homes(slot),
+            "copies": is_core.then(|| fleet.copies_of(map, slot)),
+            "short_of_copies": is_core.then(|| fleet.is_short_of_copies(map, slot)),
         })
     };
     map.slots().map(describe).collect()

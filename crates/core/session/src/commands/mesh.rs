@@ -61,7 +61,10 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     let reply = match (&*subcommand, &args[1..]) {
         ("help", []) => Reply::Array(HELP.lines().map(Reply::status).collect()),
         ("status", []) => as_json(session.service.status()),
-        ("slots", []) => as_json(fleet::slots(&*current_map(session)?, &session.service.executor.host.fleet())),
+        ("slots", []) => {
+            let executor = &session.service.executor;
+            as_json(fleet::slots(&*current_map(session)?, &executor.host.fleet(), !executor.is_field()))
+        }
         ("fleet", []) => {
             as_json(fleet::cells(&*current_map(session)?, &session.service.executor.host.fleet_as_shown(), now))
         }

@@ -138,7 +138,11 @@ impl Load {
         let Self { shared, parcels, sent, piece, is_sweep, .. } = self;
         let listings = shared.iter().map(|batch| batch.listing.clone()).collect();
         sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
-        (Sealed { number, parcels, listings, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
+        let is_empty =
+            |it: &Parcel| it.frame.keys.is_empty() && it.frame.removals.named.is_empty() && it.summary.is_none();
+        let has_writes = piece.is_some() || !shared.is_empty() || !parcels.iter().all(is_empty);
+        let flight = Flight { frames: sent, weight, wire_bytes: 0, has_writes };
+        (Sealed { number, parcels, listings, piece, weight, is_sweep }, flight)
     }
 }
 

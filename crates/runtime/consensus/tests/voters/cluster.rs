@@ -78,7 +78,7 @@ impl Cluster {
     pub async fn formed(cells: usize) -> Self {
         let mut cluster = Self::new(cells);
         (0..cells).for_each(|cell| cluster.start(cell));
-        cluster.until(|cluster| (0..cells).all(|cell| cluster.map_at(cell).is_some())).await;
+        cluster.until(|cluster| (0..cells.min(5)).all(|cell| cluster.map_at(cell).is_some())).await;
         cluster
     }
 
@@ -135,6 +135,10 @@ impl Cluster {
 
     pub fn cell(&self, cell: usize) -> &Consensus {
         self.cells[cell].as_ref().unwrap()
+    }
+
+    pub fn names(&self, cells: &[usize]) -> Vec<CellId> {
+        cells.iter().map(|cell| self.specs[*cell].name.clone()).collect()
     }
 
     pub fn map_at(&self, cell: usize) -> Option<Arc<Map>> {

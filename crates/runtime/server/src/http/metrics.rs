@@ -54,6 +54,20 @@ const OF_CELL: &[Metric] = &[
     ),
     ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways, or waits for a link."),
     ("moving_slots", "moving_slots", Gauge, "Slots whose new home is filling, or whose old one is handing over."),
+    ("voter", "voter", Gauge, "1 while the cell is one of the map's voters."),
+    ("map_can_change", "map_can_change", Gauge, "1 while a change that is sent to this core cell would be made."),
+    (
+        "slots_short_of_copies",
+        "slots_short_of_copies",
+        Gauge,
+        "Slots with too few current homes among the linked cells.",
+    ),
+    (
+        "stalled_seconds",
+        "stalled_seconds",
+        Gauge,
+        "For how long it has been heard while none of its unsent writes moved.",
+    ),
     ("writable", "writable", Gauge, "0 while the disk is full or has failed."),
     ("data_displaced", "data_displaced", Gauge, "1 while the next start would open other data than the cell runs on."),
     (
@@ -99,7 +113,7 @@ const OF_LOSSES: [Metric; 3] = [
     ("last_lost_writes_timestamp_seconds", "latest_ms", Gauge, "When the latest of those was found, or 0."),
 ];
 
-const OF_FLEET: [Metric; 9] = [
+const OF_FLEET: [Metric; 13] = [
     ("fleet_dark", "dark", Gauge, "1 while no working links lead to the peer."),
     ("fleet_merging", "merging", Gauge, "1 while the peer is catching up."),
     ("fleet_draining", "draining", Gauge, "1 while the peer is drained and has slots to hand over."),
@@ -109,6 +123,15 @@ const OF_FLEET: [Metric; 9] = [
     ("fleet_bytes_today", "bytes_today", Gauge, "What a linked peer with a daily quota has used of it."),
     ("fleet_at_limit", "is_at_limit", Gauge, "1 while a quota of MESH LIMIT holds back the peer's writes."),
     ("fleet_unsent_writes", "unsent_writes", Gauge, "1 while the peer is known to have writes that no home has."),
+    ("fleet_voter", "voter", Gauge, "1 while the peer is one of the map's voters."),
+    ("fleet_writable", "writable", Gauge, "0 if the peer's disk was full or had failed when it was last heard."),
+    ("fleet_disk_free_bytes", "disk_free_bytes", Gauge, "Room on the peer's disk when it was last heard."),
+    (
+        "fleet_stalled_seconds",
+        "stalled_seconds",
+        Gauge,
+        "For how long it has been heard while none of its unsent writes moved.",
+    ),
 ];
 
 /// The right to `MESH STATUS` is enough for all of them.

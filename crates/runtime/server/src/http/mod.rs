@@ -43,9 +43,10 @@ const SAFETY_HEADERS: [(HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-const SCRIPTS: [(&str, &str); 7] = [
+const SCRIPTS: [(&str, &str); 8] = [
     ("/conflicts.js", include_str!("page/conflicts.js")),
     ("/fleet.js", include_str!("page/fleet.js")),
+    ("/harms.js", include_str!("page/harms.js")),
     ("/main.js", include_str!("page/main.js")),
     ("/merge.js", include_str!("page/merge.js")),
     ("/parts.js", include_str!("page/parts.js")),

@@ -21,6 +21,9 @@ pub struct CellPlan {
     pub name: String,
     /// Its tier.
     pub tier: Tier,
+    /// Its zone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// What a field cell holds.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub holds: Vec<String>,
@@ -38,8 +41,8 @@ pub struct CellPlan {
 impl CellPlan {
     /// A core cell.
     pub fn core(name: impl Into<String>) -> Self {
-        let (holds, neighbors) = Default::default();
-        Self { name: name.into(), tier: Tier::Core, holds, neighbors, is_relayed: true, has_page: false }
+        let (zone, holds, neighbors) = Default::default();
+        Self { name: name.into(), tier: Tier::Core, zone, holds, neighbors, is_relayed: true, has_page: false }
     }
 
     /// A field cell.

@@ -1,5 +1,6 @@
 // The cells: first those that need attention, and then all of them.
 
+import { showHarms } from "./harms.js";
 import { byId, bytes, count, duration, element, fill, isDark, moment, refusal, table } from "./parts.js";
 
 // Of each kind, so that sixty dark ships do not push a drain or the merge's plot off the screen.
@@ -10,17 +11,23 @@ const TONES = { dark: "bad", outdated: "bad", slow: "bad", draining: "busy", mer
 const unfolded = new Set();
 let latest;
 
-function describe(cell, nowMs) {
+function describe(cell, { status, now_ms: nowMs }) {
   const drain = { "under way": "still handing over", done: "drained: it can be stopped and retired" }[cell.drain];
   const facts = [];
   if (isDark(cell)) {
     const since = `for ${duration((nowMs - cell.last_heard) / 1000)}, since ${moment(cell.last_heard)}`;
-    facts.push(cell.last_heard === null ? "never heard" : since);
+    if (cell.name === status.name) facts.push("this cell");
+    else if (status.tier === "field" && cell.tier === "core") facts.push("no answer");
+    else facts.push(cell.last_heard === null ? "never heard" : since);
     if (cell.unsent_writes)
       facts.push(cell.backlog_bytes > 1 ? `${bytes(cell.backlog_bytes)} unsent` : "has unsent writes");
+  } else if (cell.stalled_seconds > 0) {
+    facts.push(`stalled: none of its unsent writes has arrived for ${duration(cell.stalled_seconds)}`);
   } else if (cell.backlog_bytes > 0) {
     facts.push(`${bytes(cell.backlog_bytes)} to go, about ${duration(cell.seconds_left)}`);
   }
+  if (cell.writable === false) facts.push(`its disk ${isDark(cell) ? "took" : "takes"} no writes`);
+  if (cell.disk_replaced) facts.push("on a new disk, not yet refilled");
   const limit = { daily: "at its daily quota", knowledge: "at its quota of knowledge" }[cell.at_limit];
   return [...facts, drain, limit].filter(Boolean).join(" · ");
 }
@@ -31,21 +38,27 @@ function holdings({ tier, holds }) {
   return [...holds.slice(0, HOLDS_SHOWN_MAX), ...(more > 0 ? [`and ${more} more`] : [])].join(" ");
 }
 
-const stateOf = (cell) => element("span", TONES[cell.state], cell.state);
+const isAiling = (cell) => cell.state !== "retired" && (cell.writable === false || cell.stalled_seconds > 0);
+const stateOf = (cell) => element("span", isAiling(cell) ? "bad" : TONES[cell.state], cell.state);
 
-// Depots come first, then the most that could be lost, then the longest silence.
+// Depots come first, then cells that cannot write or send, the most that could be lost, and the longest silence.
 function byUrgency(one, other) {
-  const keys = (cell) => [cell.tier === "core" ? 0 : 1, -cell.backlog_bytes, cell.last_heard ?? Number.MAX_VALUE];
+  const keys = (cell) => [
+    cell.tier === "core" ? 0 : 1,
+    isAiling(cell) ? 0 : 1,
+    -cell.backlog_bytes,
+    cell.last_heard ?? Number.MAX_VALUE,
+  ];
   const [left, right] = [keys(one), keys(other)];
   return left.map((key, index) => key - right[index]).find((difference) => difference) ?? 0;
 }
 
-function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
+function attentionGroup(state, cells, answer) {
   const shown = unfolded.has(state) || cells.length <= ROWS_BEFORE_FOLD + 1 ? cells : cells.slice(0, ROWS_BEFORE_FOLD);
   const rows = shown.map((cell) => {
-    const peak = !isDark(cell) && cell.backlog_bytes > 0 && merge.peaks[cell.name];
+    const peak = !isDark(cell) && cell.backlog_bytes > 0 && answer.merge.peaks[cell.name];
     const bar = peak ? [Object.assign(element("progress", ""), { value: 1 - cell.backlog_bytes / peak })] : [];
-    const facts = element("span", "quiet", describe(cell, nowMs));
+    const facts = element("span", "quiet", describe(cell, answer));
     return element("li", "", element("b", "", cell.name), stateOf(cell), facts, ...bar);
   });
   if (shown.length < cells.length || unfolded.has(state)) {
@@ -96,24 +109,27 @@ function showLosses({ lost_writes: losses, lost_disks: disks }, fleet) {
   fill("losses", ...notices, ...disks.map((disk) => lostDiskNotice(disk, fleet)));
 }
 
-function showAllCells({ fleet, now_ms: nowMs }) {
+const roleOf = (cell) => [cell.tier, cell.voter && "voter", cell.zone].filter(Boolean).join(", ");
+
+function showAllCells(answer) {
   const wanted = byId("filter").value.toLowerCase();
   const matches = (cell) =>
-    [cell.name, cell.state, cell.tier, cell.zone, ...cell.holds].join(" ").toLowerCase().includes(wanted);
+    [cell.name, cell.state, roleOf(cell), ...cell.holds].join(" ").toLowerCase().includes(wanted);
   const byName = (one, other) => one.name.localeCompare(other.name, [], { numeric: true });
-  const rows = fleet
+  const rows = answer.fleet
     .filter(matches)
     .sort(byName)
     .map((cell) => {
-      const role = [cell.tier, cell.zone].filter(Boolean).join(", ");
-      return [cell.name, stateOf(cell), role, holdings(cell), describe(cell, nowMs)];
+      const free = cell.disk_free_bytes === null ? "" : bytes(cell.disk_free_bytes);
+      return [cell.name, stateOf(cell), roleOf(cell), free, holdings(cell), describe(cell, answer)];
     });
-  fill("cells", table(["Cell", "State", "Role", "Holds", ""], rows, "No cell matches."));
+  fill("cells", table(["Cell", "State", "Role", "Disk free", "Holds", ""], rows, "No cell matches."));
 }
 
 export function showFleet(answer) {
   latest = answer;
   const { status, fleet } = answer;
+  const hasHarms = showHarms(answer);
   showLosses(status, fleet.error ? [] : fleet);
   if (status.retired || fleet.error) {
     const words = status.retired ? "This cell is retired, so it hears nothing of the others." : refusal(fleet);
@@ -127,11 +143,12 @@ export function showFleet(answer) {
   const scope =
     status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
   fill("counts", ...counts, ...scope);
-  const urgentIn = (state) => inState(state).filter((cell) => cell.at_limit || !["linked", "retired"].includes(state));
+  const isUrgent = (cell) => cell.at_limit || isAiling(cell) || !["linked", "retired"].includes(cell.state);
+  const urgentIn = (state) => inState(state).filter(isUrgent);
   const urgent = states.filter((state) => urgentIn(state).length > 0);
   const groups = urgent.map((state) => attentionGroup(state, urgentIn(state).sort(byUrgency), answer));
   const hasLosses = status.lost_writes.length + status.lost_disks.length > 0;
-  const calm = hasLosses ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
+  const calm = hasLosses || hasHarms ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
   fill("attention", ...(groups.length > 0 ? groups : calm));
   showAllCells(answer);
 }

@@ -23,7 +23,8 @@ function showSilence(reason) {
 function showSummary(status, earlier) {
   document.title = `${status.name} · cellmesh`;
   fill("name", status.name);
-  fill("subtitle", `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`);
+  const role = status.voter ? "core cell and voter" : `${status.tier} cell`;
+  fill("subtitle", `${role} · map ${status.map_version} · up ${duration(status.uptime_seconds)}`);
   if (status.retired) showState("bad", "retired: its writes reach no other cell");
   else if (!status.writable) showState("bad", status.disk);
   else if (status.caught_up) showState("good", "caught up");

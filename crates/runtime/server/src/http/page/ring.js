@@ -18,7 +18,8 @@ function arcOf(slot, band, colour) {
 }
 
 export function showRing({ slots, status }) {
-  fill("balancer", `Balancer: ${status.balancer ?? "unknown"}`);
+  const isHeldUp = status.map_can_change === false && status.balancer !== "off";
+  fill("balancer", `Balancer: ${isHeldUp ? "waiting for a majority of the voters" : (status.balancer ?? "unknown")}`);
   byId("ring").classList.toggle("absent", Boolean(slots.error));
   if (slots.error) {
     for (const id of ["ring", "legend", "slots"]) fill(id);
@@ -44,8 +45,9 @@ export function showRing({ slots, status }) {
     return element("li", "", swatch, name);
   });
   fill("legend", ...legend);
-  const listed = slots.map((slot) => [slot.id, data(slot.start), slot.homes.join(", ")]);
-  fill("slots", table(["Slot", "From", "Homes"], listed, ""));
+  const lack = (slot) => (slot.short_of_copies ? element("span", "bad", `${slot.copies} in reach`) : "");
+  const listed = slots.map((slot) => [slot.id, data(slot.start), slot.homes.join(", "), lack(slot)]);
+  fill("slots", table(["Slot", "From", "Homes", ""], listed, ""));
   const unsettled = slots.filter((slot) => slot.joining.length + slot.leaving.length > 0);
   const rows = unsettled.map((slot) => [slot.id, slot.joining.join(", ") || "filled", slot.leaving.join(", ")]);
   fill("moves", table(["Slot", "New home", "Old home"], rows, "No slot is moving."));
