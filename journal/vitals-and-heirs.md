@@ -45,6 +45,9 @@ It does not know logs. So it says yes if the only voter that reaches a majority 
 Free space changes all the time, and a look at the board walks every link. So readings have a table of their own, which passes on its news at most once a second.
 A cell takes a new one at once if its state changes, and at most every 15 s if only figures do. Seven passes fit in the rest of the promised 30 s.
 
+At first a ship told every linked depot. Among 60 idle cells on one busy disk, a ship then sent 72 B/s where it had sent 26, ten times the expected rise. A link ends after 20 s without a message, so the
+readings kept open every link that the ship had ever dialed. They now go only over links that are in use.
+
 Readings are ordered by run and number, and not by a clock: a ship that starts on a guessed time would lose to its own old row. The keeper of a table counts the runs.
 A relayed reading counts only while its neighbour still relays that cell. Otherwise two depots would outbid each other for ever once a truck had restarted and linked by itself.
 

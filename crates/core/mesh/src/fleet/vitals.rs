@@ -254,6 +254,16 @@ impl Readings {
                 false => self.table.to_vec(),
             };
         }
+        // Any message keeps a link open, so one that the cells are done with gets none but the first.
+        let link = &around.peers[peer];
+        let is_in_use = match (around.own.spec.tier, link.tier) {
+            (Tier::Field, Tier::Core) => around.dials.wants(peer),
+            (Tier::Core, _) => link.follows || !link.synced.is_empty(),
+            (Tier::Field, Tier::Field) => true,
+        };
+        if !is_in_use && !talk.told.is_empty() {
+            return Vec::new();
+        }
         let (others, step_bytes) = if is_nearer_to_core(peer, around) { (behind, 0) } else { (&[][..], u64::MAX) };
         let mut rows = Vec::new();
         for (cell, reading) in others.iter().chain([around.own.name()]).filter_map(|it| Some((it, self.table.get(it)?)))

@@ -55,6 +55,7 @@ fn count(net: &mut Net, steps: u64, before: impl FnMut(&mut Net, u64)) -> Vec<Co
         shared_frames_sent: new.shared_frames_sent - old.shared_frames_sent,
         chunks_sent: new.chunks_sent - old.chunks_sent,
         frames_rejected: new.frames_rejected - old.frames_rejected,
+        pieces_confirmed: new.pieces_confirmed - old.pieces_confirmed,
     };
     all(net).into_iter().zip(old).map(since).collect()
 }
