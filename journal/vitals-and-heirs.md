@@ -48,6 +48,13 @@ A cell takes a new one at once if its state changes, and at most every 15 s if o
 At first a ship told every linked depot. Among 60 idle cells on one busy disk, a ship then sent 72 B/s where it had sent 26, ten times the expected rise. A link ends after 20 s without a message, so the
 readings kept open every link that the ship had ever dialed. They now go only over links that are in use.
 
+| 8 depots and 52 idle ships, on a disk whose free space kept changing by over 1%; bytes a second, with headers; one run each | before | after |
+| --- | --- | --- |
+| a ship sends, and receives | 26, 48 | 45, 66 |
+| a depot sends | 3,350 | 3,880 |
+
+That is the worst case, of one reading each way every 15 s. A ship's line carries none while both disks stand still. No larger fleet was measured.
+
 Readings are ordered by run and number, and not by a clock: a ship that starts on a guessed time would lose to its own old row. The keeper of a table counts the runs.
 A relayed reading counts only while its neighbour still relays that cell. Otherwise two depots would outbid each other for ever once a truck had restarted and linked by itself.
 
