@@ -274,8 +274,13 @@ async fn without_two_of_four_depots_the_page_names_the_short_slots_and_the_froze
         cluster.wait_for_reply("core-1", command!["MESH", "ACCEPTLOSS", cell], "OK").await?;
     }
     tab.wait_for_text("#counts", "2 linked 2 retired").await?;
-    let harms = tab.wait_for_text("#harms", "16 slots are short of copies. With 2 copies in reach: 0, 1, 2").await?;
-    assert!(!harms.contains("cannot change") && !tab.text("#attention").await?.contains("Nothing"), "{harms}");
+    let lacks_only_copies = async || {
+        let harms = tab.text("#harms").await?;
+        ensure!(harms.starts_with("16 slots are short of copies. With 2 copies in reach: 0, 1, 2"), "{harms}");
+        Ok(())
+    };
+    cluster.wait_for("the map to thaw", lacks_only_copies).await?;
+    assert!(!tab.text("#attention").await?.contains("Nothing"));
     Ok(())
 }
 

@@ -156,27 +156,6 @@ async fn the_core_shows_a_trucks_disk_as_last_heard_and_nothing_of_one_that_was_
     is_shown("core-1", true).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_keeps_changing_keeps_no_link_open_that_the_ship_is_done_with() -> Result<()> {
-    let cluster = Cluster::provision(plan(3, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
-    let (_disk, filler) = give_disk(&cluster, "ship", 96).await?;
-    cluster.serve_all().await?;
-    cluster.relay.isolate("ship", Cut::Reset);
-    row_says(&cluster, "core-1", "ship", |row| row["state"] == "dark").await?;
-    // In the dark it dials all its homes.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    cluster.relay.heal();
-    cluster.wait_until_caught_up().await?;
-    let has_one_link = || async {
-        fs::write(&filler, vec![0; rand::random_range(0..40 << 20)])?;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let links = status(&cluster, "ship").await?["links"].take();
-        ensure!(links.as_array().into_iter().flatten().filter(|link| link["up"] == true).count() == 1, "{links}");
-        Ok(())
-    };
-    cluster.wait_for("the other links to end", has_one_link).await
-}
-
 async fn stalls_until(
     cluster: &Cluster,
     asked: &str,

@@ -254,23 +254,23 @@ impl Readings {
                 false => self.table.to_vec(),
             };
         }
-        // Any message keeps a link open, so one that the cells are done with gets none but the first.
+        // Any message keeps a link open, so one that the cells are done with is told no mere figures.
         let link = &around.peers[peer];
         let is_in_use = match (around.own.spec.tier, link.tier) {
             (Tier::Field, Tier::Core) => around.dials.wants(peer),
-            (Tier::Core, _) => link.follows || !link.synced.is_empty(),
+            (Tier::Core, _) => !link.synced.is_empty() || (link.follows && around.map.ranges_of(peer).next().is_none()),
             (Tier::Field, Tier::Field) => true,
         };
-        if !is_in_use && !talk.told.is_empty() {
-            return Vec::new();
-        }
         let (others, step_bytes) = if is_nearer_to_core(peer, around) { (behind, 0) } else { (&[][..], u64::MAX) };
         let mut rows = Vec::new();
         for (cell, reading) in others.iter().chain([around.own.name()]).filter_map(|it| Some((it, self.table.get(it)?)))
         {
             let mut reading = reading.clone();
             (reading.vitals.unserved, reading.vitals.electorate) = Default::default();
-            let is_told = |told: &Reading| told.run == reading.run && told.vitals.is_near(&reading.vitals, step_bytes);
+            let is_told = |told: &Reading| match is_in_use {
+                true => told.run == reading.run && told.vitals.is_near(&reading.vitals, step_bytes),
+                false => told.vitals.is_like(&reading.vitals),
+            };
             if !talk.told.get(cell).is_some_and(is_told) {
                 talk.told.insert(cell.clone(), reading.clone());
                 rows.push((cell.clone(), reading));
