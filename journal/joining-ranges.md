@@ -37,7 +37,8 @@ The map joins two ranges only if each replica is active in both, since the same 
 A ship got a diff for nearly every step of another ship's job. Changes that touch no slot, home, setting, pin, core cell or range of its own now wait half as long as such changes have kept coming, up to 8 s.
 A single change still goes at once, so that an operator sees it everywhere. A ship with neighbours passes the map on, and waits for none.
 
-**Open, from reading the code.** A write that is made under the old borders just before a join does not raise the whole joined range. The fleet's `unsent_writes` and `lost_writes` may then overlook it until that cell's next write or raise, 60 s later at most.
+**A write from just before a join** has raised only its part of the joined range, and the fleet went by the least that is known in a range. So `unsent_writes` and `lost_writes` overlooked it.
+A raise at the join would not cover an earlier run's write, nor a ship that links before it has the map. The fleet now also follows up to 64 parts of each range (`writes_in` in `fleet/unsent.rs`). Test: `joins::a_write_from_just_before_…`.
 
 ## Users
 

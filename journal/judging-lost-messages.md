@@ -50,11 +50,17 @@ In seed 356 a depot that had crashed told all others, but not the ships that tur
 
 - A dark ship's own messages are owed to nobody, and its subscribers are owed none.
 - A gap that a ship reports closes every channel, so it is believed only of a user who may use them all. Other users' overtaken messages close their subscribers when they come, after later ones.
-- A depot that dies for good with messages that it gave to nobody tells nobody. Nor does one that loses its disk, or crashes within one sync of its first message after a quiet second.
-- A script that gets `UNCERTAIN` counts as a publisher if its text or an argument has the word. One that builds it does not. Counting every script would close all subscribers whenever a rate limit's script gets `UNCERTAIN`,
-  and no reading of the text can clear BullMQ's, which call through another name.
+- A depot that crashes within one sync of its first message after a quiet second tells nobody. One that is down tells only when it is back, has a new disk or is retired.
 
-The last two have tests in `sessions/messages.rs` that are expected to fail.
+## A depot that is lost for good
+
+Only its disk could have told of messages that it gave to nobody. So each cell closes its own subscribers of channels when it hears that a depot's disk is lost, which a retirement by force includes.
+Closing them whenever a depot is away for 10 s would tell sooner, but most such depots have lost no message.
+
+## A script that builds the word
+
+A script that gets `UNCERTAIN` counts as a publisher if its text or an argument has the word. Counting every script would close all subscribers whenever a rate limit's script gets `UNCERTAIN`,
+and no reading of the text can clear BullMQ's, which call through another name. So a home undoes any other script that publishes, and sends it back. Its cell then counts it, and sends it again with a step that says so.
 
 ## A script of a user with only some channels
 

@@ -38,7 +38,8 @@ On real cells no reply went back in 3 kills with a split tag, 4 after a restore 
 **What it costs.** Such a write takes a round trip between homes, and hurries sync. If a home dies while the leader catches up, the last one holds its answers for 4 s, until the dead one is dark.
 The restored leader's 36 clients got about 45 `UNCERTAIN` and up to 460 `BEHIND` for each kill, where they had got 17 and up to 8. That `BEHIND` is for keys whose last write only the dead home has.
 
-**Not tested.** A new leader forgets within a second what a takeover has reported as missing in a range that it does not hold. The homes there refuse what they have had notice of, but not what a former leader left only in a carbon.
-So with a split tag, that carbon must have been merged and synced by then.
+**A second hole.** A new leader forgot within a second what a takeover had reported as missing in a range that it does not hold. A home there refuses only what it has had notice of itself, and not what lies in a carbon.
+With that carbon's merge held up, a counter that had been answered as 1 read nil. The leader now keeps all that is missing in what it leads. While any of it lies elsewhere, its renewals ask the homes what they have,
+and what one has becomes a debt of the router.
 
-**Tests.** `forwarding_leaders::` in `sessions` covers writes, transactions, scripts, a read of another client's write, and a home that reaches only the leader.
+**Tests.** `forwarding_leaders::` in `sessions` covers writes, transactions, scripts, a read of another client's write, a home that reaches only the leader, and that carbon.

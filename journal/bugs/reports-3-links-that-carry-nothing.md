@@ -14,7 +14,7 @@ Over 25 links in 85 s nothing merged, and all three depots gave old values for m
 The doubt has no age of its own, so a ship whose way to just one home is bad holds up nobody. Lost words now keep lost writes too.
 
 A link that has brought any write ends the run, so reads still answer at once between the links of a line that only flaps. A link that dies before it syncs anything counts only if it has stalled, since retired and outdated cells are hung up on all the time.
-Such a link says nothing of its ranges, so a depot goes by what that cell last told it. One that has never heard from it since its start cannot.
+Such a link says nothing of its ranges, so a depot goes by the map. At first it went by what that cell had last told it, which it forgot at each start.
 
 **Merging.** After two links in a row that stall within 20 s, a field cell dials with `TCP_MAXSEG` at 1,200 bytes, and after four at 536 (`net/src/narrow.rs`). The size holds in both directions, and is forgotten after ten minutes.
 The same backlog then merged after 8.1 s and 6 links, in one run. Depots do not narrow: their links also stall under overload, and small packets would then cost them for the link's whole life.

@@ -1,6 +1,6 @@
 # seeds-9: a slow clock ages a lost disk, and a token counts twice
 
-**Open.** Found by seed 52000595 on 084a8b4a. The rule came with [tokens-T3](tokens-T3-a-home-filled-through-a-spared-ship.md), in 3df211d1, so 0.7.0 has it too.
+**Fixed.** Found by seed 52000595 on 084a8b4a. The rule came with [tokens-T3](tokens-T3-a-home-filled-through-a-spared-ship.md), in 3df211d1, so 0.7.0 has it too.
 
 **How it showed.** With one copy, `MESH ONCE t INCRBY k 4` was answered at core-0, while its range moved there. Then core-0 lost its disk, and was refilled from a ship that had been spared the receipt.
 The repeat ran again, and gave 329 for 325. The clock of core-2, which took no part in either run, was 60 years behind.
@@ -14,11 +14,10 @@ and `LostDisks::learn` keeps the earliest date. So one depot whose clock is over
 | 30 s or an hour ahead | passes |
 | 60 years behind | fails |
 
-Not tried, but read from the code: a home whose own clock is over 7 days ahead does the same. The double should stay for good if the first receipt is gone, and the run ends before it could show that.
+A home whose own clock is over 7 days ahead did the same.
 
-**Test.** `a_token_counts_once_though_a_slow_clock_has_dated_its_cells_lost_disk` in `seeds` is expected to fail.
+**Fix.** No clock is asked: any lost disk of the token's cell counts, and the floor's own life, in running time, ends the doubt. Aging the loss by the home's running time was not chosen, since a home with a floor mostly has a new disk.
 
-**A fix.** [The patch](../alternatives/undated-lost-disks.patch) asks no clock: any lost disk of the token's cell counts, and the floor's own life, in running time, ends the doubt. With it the seed's first play
-and the 44 tests of `once::` in `sessions` pass. Its cost is that a cell which lost a disk long ago has new tokens answered `UNCERTAIN` at a home with a floor, as cluster ports have.
+**Cost.** A cell that lost a disk long ago has new tokens answered `UNCERTAIN` at a home with a floor, as cluster ports have.
 
-**Steps left.** Apply it, run the other tests and fresh seeds, and remove the test's mark and the README's row. Add a test that does not depend on a seed's timing.
+**Tests.** `once::no_wrong_clock_makes_a_lost_disk_too_old_for_that` in `sessions`, and `a_token_counts_once_though_a_slow_clock_…` in `seeds`.

@@ -8,7 +8,7 @@
 | `checkers::every_promise_holds_in_a_short_run_of_faults` | a restored depot was not `caught_up` after 60 s | merges-16 |
 | two tests of very many counters in `growth` | their 60 s ran out | The deletion takes 15 s at a load of 100, and no more than before. |
 | `stock::two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked` | the fifth take of a pipeline got `SHORT` | Fixed: [tokens-S8](tokens-S8-takes-are-short-beside-enough.md). |
-| the same | the last takes of that pipeline got `BEHIND` | It did in 2 of 112 runs with 14 at once on three cores, and in none of 48 with 6. Each of six takes fetches only the one unit that it lacks, in turn, and the pipeline has 2.6 s as a whole. So it fails once an errand takes 0.45 s. Fetching for a pipeline's later takes too would mend it, and is not built. |
+| the same | the last takes of that pipeline got `BEHIND` | Fixed. Each of six takes fetched only the unit that it lacked, in turn, and the pipeline has 2.6 s as a whole. A connection now sends the next takes of that key to its own replica along with the first, which asks for all of them, as far as the cells in reach have that. If that fails within half its time, it asks for its own. Test: `stock::a_pipeline_fetches_for_all_its_takes_…`. |
 | `disks::a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_its_return` | `ADMIT` found no majority | It passed 144 further runs, 24 of them with slow syncs. Not traced. |
 
 **On two shared cores,** 0.5.1 failed 2 of the 303 tests in `cells`. Neither was traced or changed. In `leaving::an_upload_that_ends_after_a_crash_…`, both tries of `RETIRE` were refused for unsent writes, which fits retire-2.

@@ -20,13 +20,16 @@ Others that it lacks and the ship names are due at once, for its own reads alone
 A depot that has just started now goes by the told date for its own reads. Writes that were made in the dark are dated at the ship's return, so a lone ship keeps its minute
 (`old_values::a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writer_whose_neighbour_was_back_first`).
 
-**Still open.** A ship that has restarted as well has forgotten that date, and a courier file gives none. The disk and every peer are then as if the earlier source had never come.
-That takes a failed disk, a restart within 10 s, the loss of the earlier source, and the courier or the ship's restart. `old_values::nor_does_it_if_that_writer_has_restarted_too` is expected to fail.
+**The last case.** A ship that has restarted as well has forgotten that date, and a courier file gives none. Only the depot's disk can tell that time has passed unnoted.
+So a linked depot notes its wall clock (`goals/pulse.rs`): every 5 s while it lacks any write, and otherwise every 16 s. After a start, the time since comes off the minute of its first links, for its own reads alone.
+`old_values::nor_does_it_if_that_writer_has_restarted_too` was the expected failure.
 
-| option | why it was not built |
+| option | verdict |
 | --- | --- |
 | Give no grace after any restart. | [restarts-1](restarts-1-no-minute-after-a-short-blackout.md)'s tests require it. |
-| A depot notes its wall clock every 5 s, and takes the time since that note off the minute. | A disk can fail while its depot is idle, as in the test, so an idle depot would have to flush that often too. And a failed disk looks like a crash, so each depot that was down for a minute would give no grace. |
-| A ship notes on disk which of its writes have left it. | Its neighbours would take those for due after it restarts, unless a word could mark them for depots alone. That needs a new format. |
+| Renew the note only while the depot is not idle. | Built first. It is safe, but depots that were idle before a short blackout gave no grace, and failed one of those tests. |
+| A ship notes on disk which of its writes have left it. | It needs a new format, and covers no courier. |
+
+The cost is that an idle depot writes every 16 s. And one that was down for a minute looks like one whose disk had failed: its reads fetch the keys of a backlog that meets it in its first 10 s.
 
 **Tests.** In the links' `doubts`: `a_restarted_home_gets_no_new_minute_from_a_lately_returned_ship_that_is_the_only_source`, which was the expected failure, and `a_restarted_home_gets_no_new_minute_for_writes_that_were_not_due_yet`.

@@ -55,10 +55,27 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     cluster.run("core-1", "STOCK.ADD blankets 10").await?;
     let pipeline = ["STOCK.ADD blankets 4"].into_iter().chain(["STOCK.TAKE blankets 1"; 10]).map(Command::from);
     let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(pipeline)).await?;
-    assert_eq!(replies, [4, 3, 2, 1, 0, 0, 0, 0, 0, 0, 0].map(Reply::Integer));
+    // Each gives the share that is left. A fetch for several comes only once that is empty, and leaves nothing over.
+    let left = Vec::from_iter(replies.iter().map(|reply| if let Reply::Integer(left) = reply { *left } else { -1 }));
+    let is_sound = |pair: &[i64]| pair[1] >= 0 && (pair[0] == 0 || pair[1] == pair[0] - 1);
+    assert!(left[0] == 4 && left[10] == 0 && left.windows(2).all(is_sound), "{replies:?}");
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 4]").await?;
     assert_eq!(cluster.run("core-3", "DEL blankets").await?, "1");
     cluster.wait_for_reply_everywhere("EXISTS blankets", "0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_fetches_for_all_its_takes_at_once_and_no_more_than_they_can_use() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("core-1", "STOCK.ADD rice 100").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 100]").await?;
+    // One after another, they could never come in time.
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(100), ..Shape::default() });
+    let takes = ["STOCK.TAKE rice 1"; 20].into_iter().chain(["STOCK.TAKE rice 1000"]).chain(["STOCK.TAKE rice 2"; 20]);
+    let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(takes.map(Command::from))).await?;
+    let refused = Vec::from_iter(replies.iter().enumerate().filter(|(_, reply)| reply.is_error()));
+    assert!(matches!(refused[..], [(20, Reply::Error(text))] if text.starts_with("SHORT")), "{replies:?}");
+    cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 40]").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

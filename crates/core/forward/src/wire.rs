@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Position, Vector};
-use cellmesh_map::Stretch;
+use cellmesh_map::{DiskId, Stretch};
 use cellmesh_replica::Lsn;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -254,7 +254,10 @@ pub enum Answer {
     /// It did not run, because the disk takes no writes, and may be sent again.
     Unwritable,
     /// It did not run, because it needs keys at these positions. It may be sent again once it has been [widened](crate::Work::widen).
+    /// From protocol 8 on, none stand for messages that its cell has not foreseen.
     Beyond(Vec<cellmesh_crdt::Position>),
+    /// From protocol 8 on: the answer to a probe, and [the disk](cellmesh_mesh::View::own_disk) that gives it.
+    ProbedOn(Sight, Option<DiskId>),
 }
 
 /// A replica's state for one range.

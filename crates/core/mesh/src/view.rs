@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
-use cellmesh_map::{Map, Range, Settings};
+use cellmesh_map::{DiskId, Map, Range, Settings};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use crate::wire::parts::ProposalError;
@@ -99,6 +99,18 @@ impl View {
     /// Whether this cell answers for the position from its own disk.
     pub fn serves(&self, position: Position) -> bool {
         self.served.contains(&Border::before(position))
+    }
+
+    /// Names a cell's disk since it last went back. The map's name outlasts a restore and damage, which may take writes.
+    pub fn disk_of(&self, cell: &CellId) -> Option<DiskId> {
+        let setbacks = self.lost_disks.setbacks_of(cell);
+        let listed = self.map.as_ref()?.cell(cell)?.disk?;
+        Some(setbacks.fold(listed, |disk, run| DiskId(xxh3_64_with_seed(&run.0.to_le_bytes(), disk.0))))
+    }
+
+    /// The same for this cell, once it is sure of that. It serves only when the map names the disk that it runs on.
+    pub fn own_disk(&self) -> Option<DiskId> {
+        self.disk_of(&self.cell).filter(|_| self.attached || (!self.served.is_empty() && self.loading.is_empty()))
     }
 
     /// Whether a daily quota of either cell keeps the range off their link, so that each is dark to the other there.

@@ -81,6 +81,7 @@ impl cellmesh_forward::Work for Work {
 
     fn widen(&mut self, found: &[Position]) -> Result<(), Failure> {
         match self {
+            Self::Script(script) if found.is_empty() => script.foresee_messages(),
             Self::Script(script) if script.further_reach().is_some() => script.widen(found),
             _ => Err(Failure::CrossSlot),
         }

@@ -125,10 +125,14 @@ impl Service {
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if version(&old) != version(&view) {
             self.executor.leaders.handle_map(view.map.clone(), now.uptime);
+            let map = view.map.clone();
+            let held_by =
+                move |cell: &_| map.iter().flat_map(|it| it.ranges_of(cell)).map(|(it, _)| it.span()).collect();
+            self.executor.ahead.set_holds(held_by);
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
             || (&old.paused, &old.paused_by) != (&view.paused, &view.paused_by)
-            || old.is_retired != view.is_retired
+            || (old.is_retired, &old.lost_disks) != (view.is_retired, &view.lost_disks)
         {
             self.executor.leaders.deciding.stir();
             self.forwarder.handle_view(&view, now);

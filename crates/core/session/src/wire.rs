@@ -233,6 +233,9 @@ pub(crate) struct Script {
     /// Its session's later commands do not wait for it where this is local, so its reach cannot grow there.
     #[serde(skip)]
     pub passed: Option<std::sync::Arc<cellmesh_forward::Table>>,
+    /// At its client's cell, if it has programs: tells the connection that one has turned out to publish.
+    #[serde(skip)]
+    pub publishes: Option<std::sync::Arc<std::sync::atomic::AtomicBool>>,
 }
 
 fn forwarded() -> bool {
@@ -259,6 +262,8 @@ pub(crate) enum Step {
     After(Box<cellmesh_types::Precedent>),
     /// From protocol 8 on. It comes last, and has no reply. What the script's waiting pop takes is kept until this claim is settled.
     Claim(Ticket),
+    /// From protocol 8 on, and with no reply: the client's cell knows that a program publishes, though no text says so.
+    Publishes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -312,9 +312,8 @@ fn a_consumer_at_a_slow_ship_catches_up_in_time() {
     run(&script.parse().unwrap(), false).unwrap();
 }
 
-/// A known bug: see `journal/bugs/seeds-9-a-slow-clock-ages-a-lost-disk.md`.
+/// See `journal/bugs/seeds-9-a-slow-clock-ages-a-lost-disk.md`.
 #[test]
-#[should_panic(expected = "shows increments 0x8 that were doubled")]
 fn a_token_counts_once_though_a_slow_clock_has_dated_its_cells_lost_disk() {
     run(&Script::from_seed(52_000_595), false).unwrap();
 }

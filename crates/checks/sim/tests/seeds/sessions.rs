@@ -91,9 +91,8 @@ fn each_planted_bug_of_turning_is_caught_by_the_check_that_it_breaks() {
     assert_caught(Bug::ForgottenOwnWrite, &["a session misses its own"]);
 }
 
-/// A known bug: see `journal/bugs/seeds-10-a-backup-brings-back-an-uncertain-write.md`.
+/// See `journal/bugs/seeds-10-a-backup-brings-back-an-uncertain-write.md`.
 #[test]
-#[should_panic(expected = "a session misses its own removal")]
 fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_backup_of_the_old() {
     let script = "seed 52005954 cores 2 fields 1 copies 2 keys 2 members 1: hold 2 0 2; wait 13; add 0; wait 1000; \
                   isolate 2; delete 2; add 2 1; wait 50; backup 2; heal 2; wait 300; wipe 2; wait 1000; restore 2";

@@ -26,8 +26,6 @@ pub(super) enum Yield {
 #[derive(Default)]
 pub(super) struct Barren {
     runs: BTreeMap<Option<u64>, Run>,
-    /// What each field cell last said that it holds. A link may die before it has said so again.
-    held: BTreeMap<u64, Spans>,
 }
 
 #[derive(Default)]
@@ -39,23 +37,6 @@ struct Run {
 }
 
 impl Barren {
-    /// Call it for each link that ends.
-    pub fn note_held(&mut self, source: &Source) {
-        if source.is_holder && source.expected.has_heard {
-            self.held.insert(source.peer, source.expected.held.clone());
-        }
-    }
-
-    /// Where a link that has never synced anything was to do so.
-    pub fn expected_of(&self, source: &Source) -> Spans {
-        let open = source.expected.open();
-        match self.held.get(&source.peer) {
-            _ if source.is_uplink || source.expected.has_heard => open.clone(),
-            Some(held) => open & held,
-            None => Spans::new(),
-        }
-    }
-
     pub fn note(&mut self, source: &Source, outcome: Yield, now: Duration) {
         let peer = (!source.is_uplink).then_some(source.peer);
         match outcome {

@@ -36,6 +36,7 @@ mod news;
 mod offers;
 mod overdue;
 mod own;
+mod pulse;
 mod reach;
 mod severed;
 mod source;

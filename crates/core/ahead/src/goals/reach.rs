@@ -122,9 +122,6 @@ impl Reach {
             if source.is_failing(now) || (source.has_ended && !had_ended) {
                 self.severed.note(source, &config, now);
             }
-            if source.has_ended && !had_ended {
-                self.barren.note_held(source);
-            }
             source.note_lost_words(&mut self.ledger, now);
             source.note_yield(&mut self.barren, &mut self.ledger, known, now);
             source.note_losses(&mut self.losses, known, now);

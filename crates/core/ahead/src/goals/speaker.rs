@@ -18,6 +18,7 @@ use super::inventory::Inventory;
 use super::news::News;
 use super::overdue::Overdue;
 use super::own::Own;
+use super::pulse::Pulse;
 use super::reach::Outline;
 use super::{Holdings, Offers, Reach, Source, Tenure, Tenures};
 use crate::wire::Word;
@@ -97,6 +98,7 @@ pub(crate) struct Speaker {
     channels: BTreeMap<u64, Channel>,
     tenures: Tenures,
     darkness: Darkness,
+    pulse: Pulse,
     overdue: Overdue,
     /// The field cells that have withheld their word, and until when they are kept out.
     shunned: BTreeMap<cellmesh_replica::Source, Duration>,
@@ -123,7 +125,7 @@ impl Speaker {
         let ((darkness, tenures), mut reach) = (Darkness::recall(replica, &config), Reach::new(config, replica));
         reach.timeline.undated = (*replica.published().knowledge).clone();
         let overdue = Overdue::recall(replica, &mut reach);
-        Self { reach, darkness, overdue, tenures, ..Self::default() }
+        Self { reach, darkness, pulse: Pulse::recall(replica), overdue, tenures, ..Self::default() }
     }
 
     pub fn poll(&mut self, ahead: &ReadAhead, words: Vec<LinkMessage>, neighbors: &[Neighbor], now: Now) -> WordsStep {
@@ -144,7 +146,7 @@ impl Speaker {
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
         let has_lost_link = self.channels.extract_if(.., |id, _| !links.contains_key(id)).count() > 0;
-        let have_links_changed = self.follow_links(ahead, neighbors, uptime) || has_lost_link;
+        let have_links_changed = self.follow_links(ahead, neighbors, now) || has_lost_link;
         for (from, bytes) in words.into_iter().filter_map(|(link, bytes)| Some((*links.get(&link)?, bytes))) {
             step.failures.extend(self.receive(&bytes, from, replica, uptime).err().map(|error| (from.id, error)));
         }
@@ -186,8 +188,13 @@ impl Speaker {
         let pause = Some(config.pause(neighbors.len())).filter(|pause| !pause.is_zero());
         self.paused_until = pause.map(|pause| self.tick_at.min(uptime + pause));
         self.plan_next(replica, &mut step, uptime);
+        let pulse_at = self.pulse.follow(neighbors, &self.reach, replica, now);
         let dark_at = self.follow_darkness(replica, neighbors, has_lost_link, now);
-        step.again = step.again.into_iter().chain(dark_at).min().map(|at| at.max(self.paused_until.unwrap_or(at)));
+        step.again = [step.again, dark_at, pulse_at]
+            .into_iter()
+            .flatten()
+            .min()
+            .map(|at| at.max(self.paused_until.unwrap_or(at)));
         ahead.turns.plan(step.again, step.on_history.then(|| self.own.published()));
         step
     }
@@ -197,13 +204,19 @@ impl Speaker {
     }
 
     /// Greets new links, and returns whether there were any.
-    fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) -> bool {
+    fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], clock: Now) -> bool {
+        let now = clock.uptime;
         let (old, new): (Vec<_>, Vec<_>) =
             neighbors.iter().partition(|neighbor| self.channels.contains_key(&neighbor.id));
         old.iter().for_each(|neighbor| _ = self.tenures.note(neighbor, false, &ahead.config, now));
         for to in &new {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
-            self.reach.sources.insert(to.id, Source::new(to, tenure, ahead.config, now));
+            let mut source = Source::new(to, tenure, ahead.config, now);
+            source.discount(self.pulse.unnoted(clock));
+            if to.link.is_to_holder() {
+                source.listed = ahead.holds.lock()(to.link.peer_name());
+            }
+            self.reach.sources.insert(to.id, source);
             let channel = self.channels.entry(to.id).or_default();
             let joins_tiers = to.link.is_uplink() || to.link.is_to_holder();
             channel.is_packed_by_link = ahead.config.links_pack && joins_tiers && ahead.overlay.replica.allows(V8);

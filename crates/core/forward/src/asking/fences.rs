@@ -3,13 +3,16 @@
 //! A fence is the whole cell's, since a pool may send the next write on any connection. It ends when the replica answers
 //! after all, or when the write's [lease](super::lease) has run out. The write may have run by then, and a removal takes only
 //! what it has seen. So a *doubt* stays until that replica has said what it has.
+//!
+//! If its disk has been replaced or has gone back since, nobody can say that, and a backup may yet bring the write. Its session is then
+//! *stranded*, and ends.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_map::Stretch;
+use cellmesh_map::{DiskId, Stretch};
 
 use super::peers::PeerIndex;
 use super::place::Place;
@@ -28,17 +31,36 @@ pub(super) struct Fence {
     /// What the replica's wall clock shows then.
     pub end_ms: u64,
     pub peer: PeerIndex,
+    /// The disk that the write went to, unless that changed meanwhile.
+    pub disk: Option<DiskId>,
     pub session: SessionId,
     pub is_sum: bool,
     pub assignment: Option<&'static str>,
+}
+
+#[derive(Debug)]
+struct Doubt {
+    fence: Fence,
+    /// When to ask its replica, unless that has been asked.
+    due_at: Option<Duration>,
+    concern: Concern,
+}
+
+/// Whose writes wait for a doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Concern {
+    All,
+    /// Its replica has said what it has, but has yet to be sure of its disk.
+    OwnSession,
+    /// Its session is stranded.
+    Others,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Fences {
     /// A walk has no position, and fences all.
     standing: BTreeMap<(Option<Place>, AskId), Fence>,
-    /// Each with when to ask its replica, unless that has been asked.
-    doubts: BTreeMap<DoubtId, (Fence, Option<Duration>)>,
+    doubts: BTreeMap<DoubtId, Doubt>,
     /// No write whose lease has run out has a later time. Its replica's clock may be ahead of the next one's.
     pub passed_ms: u64,
     /// Whether one may have come or gone since the routes last followed them.
@@ -75,7 +97,8 @@ impl Fences {
         for ((place, ask), fence) in self.standing.extract_if(.., |_, fence| fence.ends_at <= now) {
             self.has_changed = true;
             self.passed_ms = self.passed_ms.max(if fence.is_sum { 0 } else { fence.end_ms });
-            self.doubts.extend(place.map(|place| ((place, ask), (fence, Some(now + DOUBT_TIME)))));
+            let doubt = Doubt { fence, due_at: Some(now + DOUBT_TIME), concern: Concern::All };
+            self.doubts.extend(place.map(|place| ((place, ask), doubt)));
         }
     }
 
@@ -94,7 +117,12 @@ impl Fences {
     ///
     /// Only a sum after a sum, and an assignment after one that it overrides, end the same unseen.
     #[inline]
-    pub fn doubts_for<W: Work>(&mut self, job: &Job<W>, server: PeerIndex) -> Vec<Fence> {
+    pub fn doubts_for<W: Work>(
+        &mut self,
+        job: &Job<W>,
+        session: SessionId,
+        (server, link): (PeerIndex, Option<u64>),
+    ) -> Vec<Fence> {
         let mut found = Vec::new();
         if self.doubts.is_empty() {
             return found;
@@ -104,13 +132,16 @@ impl Fences {
             false => stretch,
         });
         for (stretch, near) in stretches.flat_map(|stretch| Place::near(stretch).map(move |near| (stretch, near))) {
-            for (_, (fence, due_at)) in self.doubts.range_mut(of_any_ask(near)).filter(|((at, _), _)| at.meets(stretch))
-            {
+            for ((_, ask), doubt) in self.doubts.range_mut(of_any_ask(near)).filter(|((at, _), _)| at.meets(stretch)) {
+                let (fence, is_heard) = (doubt.fence, doubt.concern == Concern::OwnSession);
                 let may_pass = (fence.is_sum && job.work.is_sum())
-                    || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier));
-                if fence.peer != server && !may_pass {
-                    *due_at = due_at.and(Some(Duration::ZERO));
-                    found.push(*fence);
+                    || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier))
+                    || (is_heard && fence.session != session);
+                // The write's own replica runs the two in order, unless it has started again.
+                let is_in_order = fence.peer == server && (fence.session != session || Some(ask.0) == link);
+                if !is_in_order && !may_pass {
+                    doubt.due_at = doubt.due_at.map(|at| if is_heard { at } else { Duration::ZERO });
+                    found.push(fence);
                 }
             }
         }
@@ -124,8 +155,8 @@ impl Fences {
         is_linked: impl Fn(PeerIndex) -> bool,
         now: Duration,
     ) -> Vec<(PeerIndex, DoubtId)> {
-        self.has_changed |= self.doubts.extract_if(.., |(at, _), (fence, _)| !stays(fence.peer, *at)).count() > 0;
-        let due = self.doubts.iter_mut().filter_map(|(id, (fence, due_at))| {
+        self.has_changed |= self.doubts.extract_if(.., |(at, _), it| !stays(it.fence.peer, *at)).count() > 0;
+        let due = self.doubts.iter_mut().filter_map(|(id, Doubt { fence, due_at, .. })| {
             due_at.take_if(|at| *at <= now && is_linked(fence.peer)).map(|_| (fence.peer, *id))
         });
         due.collect()
@@ -133,11 +164,35 @@ impl Fences {
 
     /// No answer will come from this replica.
     pub fn ask_again(&mut self, peer: PeerIndex) {
-        let its = self.doubts.values_mut().filter(|(fence, _)| fence.peer == peer);
-        its.for_each(|(_, due_at)| _ = due_at.get_or_insert_default());
+        let its = self.doubts.values_mut().filter(|it| it.fence.peer == peer);
+        its.for_each(|it| _ = it.due_at.get_or_insert_default());
     }
 
-    pub fn settle(&mut self, doubt: DoubtId) {
+    /// Notes that a doubt's replica has said what it has on this disk, and returns the session if that strands it.
+    /// One that is not sure of its disk is asked again.
+    pub fn hear(&mut self, id: DoubtId, disk: Option<DiskId>, again_at: Duration) -> Option<SessionId> {
+        let doubt = self.doubts.get_mut(&id)?;
+        let session = (doubt.concern != Concern::Others).then_some(doubt.fence.session);
+        if disk.is_none() && session.is_some() {
+            (doubt.concern, doubt.due_at) = (Concern::OwnSession, Some(again_at));
+            return None;
+        }
+        let is_stranded = doubt.fence.disk != disk;
+        self.settle(id);
+        session.filter(|_| is_stranded)
+    }
+
+    /// Takes the sessions that are stranded if their replicas have these disks, each with its write's place.
+    pub fn take_stranded(&mut self, disk_of: impl Fn(PeerIndex) -> Option<DiskId>) -> Vec<(SessionId, Place)> {
+        let open = self.doubts.iter_mut().filter(|(_, it)| it.concern != Concern::Others);
+        let stranded = open.filter(|(_, it)| it.fence.disk != disk_of(it.fence.peer)).map(|((place, _), doubt)| {
+            doubt.concern = Concern::Others;
+            (doubt.fence.session, *place)
+        });
+        stranded.collect()
+    }
+
+    fn settle(&mut self, doubt: DoubtId) {
         self.has_changed |= self.doubts.remove(&doubt).is_some();
     }
 

@@ -6,7 +6,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, CellId, Knowledge, Position, Tier};
-use cellmesh_map::Stretch;
+use cellmesh_map::{DiskId, Stretch};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
@@ -434,7 +434,8 @@ impl<W: Work> LinkForwarder<W> {
     pub fn abandon(
         &mut self,
         is_chosen: impl Fn(&Sent<W>) -> bool,
-        (peer, fences, config): (PeerIndex, &mut Fences, &Config),
+        (peer, disk_at): (PeerIndex, impl Fn(Duration) -> Option<DiskId>),
+        (fences, config): (&mut Fences, &Config),
         now: Duration,
     ) -> Vec<Box<Request<W>>> {
         self.seal(config, now);
@@ -449,7 +450,8 @@ impl<W: Work> LinkForwarder<W> {
                 let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
                 let (end_ms, is_sum, assignment) =
                     (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.assignment());
-                let fence = Fence { ends_at, end_ms, peer, session, is_sum, assignment };
+                let fence =
+                    Fence { ends_at, end_ms, peer, disk: disk_at(request.sent_at), session, is_sum, assignment };
                 fences.raise(&places, (self.facts.id, number as u64), fence);
                 *sent = Sent::Abandoned(places, is_sum);
             }

@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Span, Tier};
-use cellmesh_map::Stretch;
+use cellmesh_map::{DiskId, Stretch};
+use cellmesh_mesh::View;
 use cellmesh_replica::Refusal;
 
 use super::Census;
@@ -44,6 +45,9 @@ pub(super) struct Remote<W> {
     pub reports: Reports,
     /// Whether a write that was sent to it has been given up since the last poll.
     pub has_unanswered_writes: bool,
+    /// Its disk by this cell's view, and the uptime since which that has said so.
+    pub disk: Option<DiskId>,
+    disk_since: Duration,
     is_touched: bool,
 }
 
@@ -144,6 +148,8 @@ impl<W: Work> Destinations<W> {
                 want,
                 reports,
                 has_unanswered_writes,
+                disk: None,
+                disk_since: Duration::ZERO,
                 is_touched,
             });
             self.list.len() - 1
@@ -243,12 +249,27 @@ impl<W: Work> Destinations<W> {
         is_chosen: impl Fn(&Sent<W>) -> bool,
         now: Duration,
     ) -> Vec<Box<Request<W>>> {
-        let Remote { link, silent_link, .. } = &mut self.list[peer];
+        let Remote { link, silent_link, disk, disk_since, .. } = &mut self.list[peer];
         let link = link.as_mut().or(silent_link.as_mut());
-        let requests =
-            link.map(|link| link.abandon(is_chosen, (peer, &mut self.fences, &self.config), now)).unwrap_or_default();
+        let disk_at = |sent_at| disk.filter(|_| sent_at >= *disk_since);
+        let requests = link.map(|link| link.abandon(is_chosen, (peer, disk_at), (&mut self.fences, &self.config), now));
+        let requests = requests.unwrap_or_default();
         self[peer].has_unanswered_writes |= requests.iter().any(|request| request.job.is_write);
         requests
+    }
+
+    pub fn follow_disks(&mut self, view: &View, now: Duration) {
+        for remote in &mut self.list {
+            let disk = view.disk_of(&remote.name);
+            if std::mem::replace(&mut remote.disk, disk) != disk {
+                remote.disk_since = now;
+            }
+        }
+    }
+
+    /// The sessions, with their writes' places, whose doubts concern a disk that is known to be gone.
+    pub fn take_stranded(&mut self) -> Vec<(SessionId, Place)> {
+        self.fences.take_stranded(|peer| self.list[peer].disk)
     }
 
     /// Takes the doubts that are to be settled now, and forgets those that `stays` turns down.

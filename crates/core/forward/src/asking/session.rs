@@ -214,6 +214,14 @@ impl<W: Work> Session<W> {
         self.is_turned_back &= !self.queue.is_empty() || self.flight.unanswered_count > 0;
     }
 
+    /// Has the connection closed, and refuses what it sends for that part meanwhile.
+    pub fn end(&mut self, lost: Arc<LostPart>, peers: &mut Destinations<W>) {
+        probe!("session: a session is ended");
+        self.lost.push(lost);
+        self.mailbox.end();
+        self.withdraw(peers);
+    }
+
     /// Sends or ends the requests at the front of the queue, until one has to wait.
     pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) {
         while let Some(request) = self.queue.pop_front() {
@@ -304,7 +312,8 @@ impl<W: Work> Session<W> {
         }
         if request.job.is_write {
             let mut is_fenced = peers.fences.hold_up(&request.job);
-            for doubt in peers.fences.doubts_for(&request.job, peer) {
+            let link = peers[peer].link.as_ref().map(|link| link.facts.id);
+            for doubt in peers.fences.doubts_for(&request.job, self.id, (peer, link)) {
                 let is_own = doubt.session == self.id;
                 is_own.then(|| peers.want(doubt.peer, now));
                 let may_return = peers.is_dialing(doubt.peer, now) || now < doubt.ends_at + peers.config.dial_wait;

@@ -117,7 +117,7 @@ impl Line {
 
     fn note_missing(&self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) -> Knowledge {
         let missing = own_writes_beyond(peer, &self.waiting, around);
-        self.announced.inspect(|announced| unsent.note_saved(peer, *announced, &missing, around.now.unix_ms));
+        self.announced.inspect(|announced| unsent.note_saved(peer, *announced, &missing, around));
         missing
     }
 }

@@ -249,7 +249,7 @@ impl Roster {
     fn note_saved(&mut self, cell: &CellId, writes: &Knowledge, around: &Surroundings) {
         let of_line = around.announced(cell).or_else(|| self.lines.get(cell)?.announced);
         if let Some(announced) = of_line.or_else(|| Some(around.map.cell(cell)?.announced)) {
-            self.board.unsent.note_saved(cell, announced, writes, around.now.unix_ms);
+            self.board.unsent.note_saved(cell, announced, writes, around);
             self.is_changed = true;
         }
     }

@@ -22,6 +22,9 @@ const ARRIVED_KEPT: Duration = Duration::from_secs(600);
 
 /// The most runs of one cell that are followed, since a stolen cell could make up any number.
 const RUNS_MAX: usize = 256;
+/// For the same reason, the most parts of one range that a word of some writes counts for, and that a run may have in all.
+const PARTS_MAX: usize = 64;
+const PARTS_OF_RUN_MAX: usize = 1024;
 
 impl Fact for Awaited {
     fn join(&mut self, other: &Self) {
@@ -47,9 +50,34 @@ pub(super) fn own_writes_beyond(peer: &CellId, theirs: &Knowledge, around: &Surr
     own_writes_lacked(peer, theirs, around, |range| around.is_home_of(range))
 }
 
-/// The same in any chosen ranges.
+/// The chosen writes that are known in each range.
 ///
-/// A write raises its author's knowledge of the whole range, so the least that is known there says it all.
+/// A write raises its author's knowledge of the whole range, so the least that is known there says nearly all. But one that
+/// was made before two ranges were joined has raised only its part. Such parts are added, unless `had` covers them.
+fn writes_in<'a>(
+    ranges: impl Iterator<Item = &'a Range>,
+    (known, had): (&Knowledge, &Knowledge),
+    is_chosen: impl Fn(&Dot) -> bool,
+) -> Knowledge {
+    let chosen = |knowledge: &Knowledge, span: &Span| {
+        let of = |(span, vector): (&Span, &Vector)| (span.clone(), vector.dots().filter(&is_chosen).collect());
+        Knowledge::from(Vec::from_iter(knowledge.within(span).iter().map(of)))
+    };
+    let mut writes = Knowledge::default();
+    for span in ranges.map(Range::span) {
+        let (known, had) = (chosen(known, &span), chosen(had, &span));
+        let least = known.least(&span);
+        writes.raise(&span, &Vector::from_iter(least.beyond(&had.least(&span)).take(RUNS_MAX)));
+        let parts = known.iter().map(|(part, all)| {
+            let had = had.least(part);
+            (part, Vector::from_iter(all.beyond(&least).filter(|dot| !had.has(*dot)).take(RUNS_MAX)))
+        });
+        parts.filter(|(_, dots)| !dots.is_empty()).take(PARTS_MAX).for_each(|(part, dots)| writes.raise(part, &dots));
+    }
+    writes
+}
+
+/// A peer's own writes that this cell lacks, in the chosen ranges.
 pub(super) fn own_writes_lacked(
     peer: &CellId,
     theirs: &Knowledge,
@@ -60,30 +88,21 @@ pub(super) fn own_writes_lacked(
     let gains = known.gains(theirs).filter(|(_, known, theirs)| theirs.dots_of(peer).any(|dot| !known.has(dot)));
     let gains: Spans = gains.map(|(span, ..)| span).collect();
     let is_shared = |range: &&Range| range.member(peer).is_some() && is_chosen(range);
-    let least_own = |knowledge: &Knowledge, span: &Span| {
-        let own = knowledge.pieces(span).into_iter().map(|(_, vector)| Vector::from_iter(vector.dots_of(peer)));
-        own.reduce(|least, own| least.meet(&own)).unwrap_or_default()
-    };
-    let beyond = |span| {
-        let dots = Vector::from_iter(least_own(theirs, &span).beyond(&least_own(known, &span)).take(RUNS_MAX));
-        (span, dots)
-    };
-    Vec::from_iter(around.map.ranges_over(&gains).filter(is_shared).map(Range::span).map(beyond)).into()
+    writes_in(around.map.ranges_over(&gains).filter(is_shared), (theirs, known), |dot| dot.actor.is_of(peer))
 }
 
 /// How far this cell's own runs have come in the ranges that list it.
 pub(super) fn own_writes(around: &Surroundings) -> Knowledge {
     let name = around.own.name();
-    let own = |span| Vector::from_iter(around.known.least(&span).dots_of(name));
-    Vec::from_iter(around.map.ranges_of(name).map(|(range, _)| (range.span(), own(range.span())))).into()
+    let ranges = around.map.ranges_of(name).map(|(range, _)| range);
+    writes_in(ranges, (&around.known, &Knowledge::default()), |dot| dot.actor.is_of(name))
 }
 
 /// Those that the cell must bring to the core, in the ranges that list it: its own and its neighbours'.
 pub(super) fn writes_near(cell: &CellId, known: &Knowledge, map: &Map) -> Knowledge {
     let near = map.neighborhood(cell);
     let is_near = |dot: &Dot| near.iter().any(|cell| dot.actor.is_of(cell));
-    let within = |span: Span| (span.clone(), Vector::from_iter(known.least(&span).dots().filter(is_near)));
-    Vec::from_iter(map.ranges_of(cell).map(|(range, _)| within(range.span()))).into()
+    writes_in(map.ranges_of(cell).map(|(range, _)| range), (known, &Knowledge::default()), is_near)
 }
 
 /// This cell's runs of which its disk has lost some of these writes. The present run has lost none, and what a sound disk lacks
@@ -129,7 +148,7 @@ impl Unsent {
     }
 
     /// Notes that the cell has these writes of its own, on the disk that this version announced.
-    pub fn note_saved(&mut self, cell: &CellId, announced: Version, writes: &Knowledge, now_ms: u64) {
+    pub fn note_saved(&mut self, cell: &CellId, announced: Version, writes: &Knowledge, around: &Surroundings) {
         let mut by_run: BTreeMap<Actor, Knowledge> = BTreeMap::new();
         for (span, vector) in writes.iter() {
             vector.dots().for_each(|dot| by_run.entry(dot.actor).or_default().raise(span, &Vector::from_iter([dot])));
@@ -137,12 +156,15 @@ impl Unsent {
         for (actor, saved) in by_run {
             let key = Run { cell: cell.clone(), actor, announced };
             let is_news = match self.get(&key) {
-                Some(known) => !known.saved.covers_all(&saved),
+                Some(known) => {
+                    known.saved.stretch_count() < around.map.ranges().len() + PARTS_OF_RUN_MAX
+                        && !known.saved.covers_all(&saved)
+                }
                 None => self.of(cell).count() < RUNS_MAX,
             };
             if is_news {
                 let arrived = Knowledge::default();
-                self.learn(key, Awaited { changed_ms: now_ms, saved, arrived, lost_ms: None }, None);
+                self.learn(key, Awaited { changed_ms: around.now.unix_ms, saved, arrived, lost_ms: None }, None);
             }
         }
     }
@@ -207,10 +229,9 @@ impl Unsent {
             around.map.cell(&run.cell).filter(|cell| run.announced <= cell.announced && run.actor.is_of(&run.cell))
         {
             let spans = if cell.is_core() { writes.spans() } else { cell.granted.clone() };
-            let ranges = around.map.ranges_over(&spans).map(Range::span);
-            let dot = |span: &Span| Dot { actor: run.actor, sequence: writes.least(span).get(run.actor) };
-            let saved = Vec::from_iter(ranges.map(|span| (span.clone(), Vector::from_iter([dot(&span)]))));
-            self.note_saved(&run.cell, run.announced, &saved.into(), around.now.unix_ms);
+            let ranges = around.map.ranges_over(&spans);
+            let saved = writes_in(ranges, (writes, &Knowledge::default()), |dot| dot.actor == run.actor);
+            self.note_saved(&run.cell, run.announced, &saved, around);
             if *are_lost && !cell.is_core() {
                 self.note_forgotten(&run.cell, &[run.actor], around.now.unix_ms);
             }
@@ -223,7 +244,7 @@ impl Unsent {
         let own = |span| Vector::from_iter(dropped.most(&span).dots_of(name));
         let writes = Vec::from_iter(around.map.ranges_over(&spans).map(|range| (range.span(), own(range.span()))));
         let runs = Vec::from_iter(writes.iter().flat_map(|(_, own)| own.dots()).map(|dot| dot.actor));
-        self.note_saved(name, around.own.announced, &writes.into(), around.now.unix_ms);
+        self.note_saved(name, around.own.announced, &writes.into(), around);
         self.note_forgotten(name, &runs, around.now.unix_ms);
     }
 

@@ -102,6 +102,29 @@ fn an_old_disk_with_unsent_writes_hands_them_over_though_its_borders_are_gone() 
 }
 
 #[test]
+fn a_write_from_just_before_its_range_was_joined_counts_as_unsent_and_then_as_lost() {
+    let mut world = at_work();
+    release(&mut world);
+    world.run_until(|world| !is_listed(world));
+    world.dark.insert("tender".into());
+    assert!(world.write("tender", KEY) && !has_no_spare_border(&world));
+    let claims = vec![cellmesh_map::Claim { stretch: world.map.slot_at(job().start).stretch, version: u64::MAX }];
+    world.propose("c0", Change::JoinRanges(claims)).unwrap();
+    assert!(has_no_spare_border(&world));
+    world.clogged.extend(["c0", "c1", "c2"].map(Into::into));
+    world.dark.clear();
+    world.run_for(Duration::from_secs(15));
+    assert!(world.cell("c0").mesh().fleet().cells[&"tender".into()].has_unsent_writes);
+    world.kill("tender");
+    world.run_for(Duration::from_secs(1));
+    world.clogged.clear();
+    world.run_for(Duration::from_secs(10));
+    world.order("c0", Change::RetireByForce("tender".into())).unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.cell("c0").mesh().fleet().losses.len(), 1);
+}
+
+#[test]
 fn a_ship_that_hears_of_its_removal_only_with_the_join_drops_its_data_and_asks_for_nothing() {
     let mut world = at_work();
     assert!(world.write("ship", KEY));

@@ -20,7 +20,7 @@ use super::transaction::{self, Transaction};
 use super::{Builtin, NOT_AUTHENTICATED, Publishers, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome, Written, decode_value};
-use crate::work::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, Work, disk_of, encode_reply};
+use crate::work::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, Work, encode_reply};
 
 /// A longer reply is kept only by the cell that has made it.
 const PASSED_ON_BYTES_MAX: usize = 1 << 20;
@@ -416,7 +416,7 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
             break;
         }
         let view = executor.view.load_full();
-        let bindings = cells.iter().map(|cell| Binding { cell: cell.clone(), disk: disk_of(cell, &view) });
+        let bindings = cells.iter().map(|cell| Binding { cell: cell.clone(), disk: view.disk_of(cell) });
         sent_to.extend(indexes.iter().copied().zip(bindings));
         let bound = executor.tokens.bind(indexes.iter().map(|index| (&writes[*index].0, &sent_to[index])), port.now());
         let jobs =

@@ -5,6 +5,8 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use cellmesh_crdt::{Blob, Now, Position};
@@ -19,7 +21,7 @@ use crate::access::User;
 use crate::connection::{Next, Session};
 use crate::forward::{Failure, Goal, Job, Outcome, Ticket};
 use crate::notify::{Counting, Publication};
-use crate::work::{Step, Work};
+use crate::work::{Script, Step, Work};
 
 const COUNTED_MAX: usize = 10_000;
 const COUNTED_BYTES_MAX: usize = 1 << 20;
@@ -44,6 +46,39 @@ struct Prospect {
     channels: Vec<Blob>,
     /// The texts of its scripts, and their arguments that may name the command. They are searched only after a fault.
     sources: Vec<Blob>,
+    /// Whether a program has turned out to publish, though none of those says so.
+    publishes: Option<Arc<AtomicBool>>,
+}
+
+fn has_word(source: &Blob) -> bool {
+    source.windows(7).any(|word| word.eq_ignore_ascii_case(b"publish"))
+}
+
+impl Script {
+    fn sources(&self) -> impl Iterator<Item = &Blob> {
+        let names = self.programs().flat_map(|it| &it.args).filter(|arg| arg.eq_ignore_ascii_case(b"publish"));
+        self.programs().map(|it| &it.source).chain(names)
+    }
+
+    /// Says that a program has published. Returns whether its client's cell would tell of that, were the answer lost.
+    /// If not, the script is undone and sent back.
+    pub(crate) fn may_publish_now(&self) -> bool {
+        self.publishes.iter().for_each(|it| it.store(true, Ordering::Relaxed));
+        self.publishes.is_some()
+            || !self.returns_messages
+            || self.steps.iter().any(|step| matches!(step, Step::Publishes))
+            || self.sources().any(has_word)
+    }
+
+    /// Takes it back after that.
+    pub(crate) fn foresee_messages(&mut self) -> Result<(), Failure> {
+        if self.steps.iter().any(|step| matches!(step, Step::Publishes)) {
+            return Err(Failure::Behind);
+        }
+        self.publishes.iter().for_each(|it| it.store(true, Ordering::Relaxed));
+        self.steps.insert(self.insists().into(), Step::Publishes);
+        Ok(())
+    }
 }
 
 impl Prospect {
@@ -51,16 +86,14 @@ impl Prospect {
         let (Work::Script(script), Goal::Run | Goal::RunAt(_)) = (&job.work, &job.goal) else { return Self::default() };
         let channel = |step: &Step| if let Step::Publish(it, _) = step { Some(it.channel.clone()) } else { None };
         let channels = script.steps.iter().filter_map(channel).collect();
-        let names = script.programs().flat_map(|it| &it.args).filter(|arg| arg.eq_ignore_ascii_case(b"publish"));
-        Self { channels, sources: script.programs().map(|it| &it.source).chain(names).cloned().collect() }
+        Self { channels, sources: script.sources().cloned().collect(), publishes: script.publishes.clone() }
     }
 
     /// What stands for its messages, if nobody knows whether it has run.
     #[cold]
     fn into_losses(self, user: Option<&User>) -> Vec<Publication> {
-        let has_word = |source: &Blob| source.windows(7).any(|word| word.eq_ignore_ascii_case(b"publish"));
         let mut channels = Vec::from_iter(self.channels.into_iter().unique().map(Some));
-        if self.sources.iter().any(has_word) {
+        if self.publishes.is_some_and(|it| it.load(Ordering::Relaxed)) || self.sources.iter().any(has_word) {
             channels.extend(
                 user.and_then(User::channel_patterns).map_or(vec![None], |all| all.into_iter().map(Some).collect()),
             );
@@ -83,6 +116,9 @@ impl Publishers {
     pub fn prepare(job: &mut Job) -> bool {
         let Work::Script(script) = &mut job.work else { return false };
         script.returns_messages = script.may_attach();
+        if script.programs().next().is_some() {
+            script.publishes.get_or_insert_default();
+        }
         script.returns_messages
     }
 }

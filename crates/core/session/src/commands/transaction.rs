@@ -124,9 +124,13 @@ impl Transaction {
                 program.keys.iter().try_for_each(|key| user.check_key(key, true, program.is_write))
             }
             Step::Publish(publication, _) => publication.check(user),
-            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) | Step::Insist | Step::After(_) | Step::Claim(_) => {
-                Ok(())
-            }
+            Step::Answered(_)
+            | Step::Watch(_)
+            | Step::Reach(_)
+            | Step::Insist
+            | Step::After(_)
+            | Step::Claim(_)
+            | Step::Publishes => Ok(()),
         })
     }
 

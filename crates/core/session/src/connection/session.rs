@@ -102,6 +102,8 @@ pub(crate) struct Session {
     pub(super) latest_table: Arc<Table>,
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
     pub(super) is_diverted: bool,
+    /// The key for whose stock one did so in this turn. The next takes of that follow at once, so that one fetch serves all.
+    pub(super) short_at: Option<Position>,
     /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
     pub(super) awaits_fences: bool,
     pub written_here: Sectors,
@@ -177,6 +179,7 @@ impl Session {
             table: table.clone(),
             latest_table: table,
             is_diverted: false,
+            short_at: None,
             awaits_fences: false,
             written_here: Sectors::default(),
             own_writes: OwnWrites::default(),
@@ -291,14 +294,14 @@ impl Session {
     pub(super) fn can_take_command(&self) -> bool {
         let is_full = self.replies.is_full() || self.replies.pending().0 >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
-        let follows_diverted =
-            self.is_diverted && (self.awaits_fences || !(self.is_settled() || self.deciding.is_opening));
+        let may_follow = || self.is_settled() || self.deciding.is_opening || self.short_at.is_some();
+        let follows_diverted = self.is_diverted && (self.awaits_fences || !may_follow());
         !(self.is_closing || (self.task.is_some() && !self.may_pass_task()) || follows_diverted || is_full)
     }
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
         (self.wake_at, self.command_offset, self.is_waiting_here, self.awaits_leader) = Default::default();
-        self.turn_began_at = now.uptime;
+        (self.turn_began_at, self.short_at) = (now.uptime, None);
         // A cluster port forwards little, and remembers the keys of only so many awaited replies.
         // Once the wait has run out, a write that left now would be given up with the rest.
         let may_pile_up = self.replies.awaited_count() > 0

@@ -17,6 +17,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Chore};
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
@@ -390,15 +391,13 @@ impl Home {
         }
         batch.lsn = batch.lsn.max(lsn);
         let serves = executor.view.load().served.gaps(&span).next().is_none();
-        batch.answers.push((
-            number,
-            Answer::Probed(Sight {
-                serves,
-                is_unwritable: executor.replica.health().is_err(),
-                known,
-                fetchable: executor.ahead.goal(&span),
-            }),
-        ));
+        let is_unwritable = executor.replica.health().is_err();
+        let sight = Sight { serves, is_unwritable, known, fetchable: executor.ahead.goal(&span) };
+        let answer = match !self.is_own && executor.replica.allows(V8) {
+            true => Answer::ProbedOn(sight, executor.view.load().own_disk()),
+            false => Answer::Probed(sight),
+        };
+        batch.answers.push((number, answer));
     }
 
     /// Answers a request, now or later. It may show these keys from ahead of a backlog.
@@ -448,7 +447,7 @@ impl Home {
                 if is_short(&ran.reply) {
                     self.stock.note_short(run, executor, now);
                 }
-                match ran.reply.is_error().then(|| self.stock.poll(run, reader, executor, waker, now)) {
+                match ran.reply.is_error().then(|| self.stock.poll((run, &self.inbox), reader, executor, waker, now)) {
                     Some(Supply::Coming) => return Err(Stop::Busy),
                     Some(Supply::Late) => return Err(Failure::Behind.to_string().into()),
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
@@ -534,8 +533,8 @@ impl Home {
                 })
             }
             work => {
-                let supply =
-                    matches!(work, Work::Script(_)).then(|| self.stock.poll(run, reader, executor, waker, now));
+                let supply = matches!(work, Work::Script(_))
+                    .then(|| self.stock.poll((run, &self.inbox), reader, executor, waker, now));
                 let caller = match supply {
                     Some(Supply::Coming) => return Err(Stop::Busy),
                     Some(Supply::Late) => return Err(Failure::Behind.to_string().into()),

@@ -5,15 +5,19 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now, Vector};
-use cellmesh_forward::Run;
+use cellmesh_forward::{Ask, Inbox, Run};
 use cellmesh_mesh::Shortage;
+use cellmesh_types::Command;
 use cellmesh_types::stock::Need;
+use itertools::Itertools;
 
 use crate::Pending;
 use crate::work::{Executor, Work};
 
 /// A request that lacks more of them fetches them in turns.
 const KEYS_AT_ONCE_MAX: usize = 128;
+/// A fetch provides for a pipeline's requests among this many that wait.
+const LOOKED_AHEAD_MAX: usize = 256;
 
 /// What has come of a request's need for stock.
 #[derive(PartialEq, Eq)]
@@ -31,6 +35,8 @@ pub(super) enum Supply {
 
 /// How far the fetch for one key has come.
 enum Stage {
+    /// It asks for what its pipeline's later requests lack too. A failure says nothing of its own need.
+    AskingForAll(Pending<Option<Vector>>),
     Asking(Need, Pending<Option<Vector>>),
     /// These writes have handed stock over, and are on their way.
     Arriving(Vector),
@@ -57,6 +63,25 @@ fn lower(amounts: &mut BTreeMap<Blob, u64>, key: &Blob, amount: u64) {
     amounts.entry(key.clone()).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
 }
 
+/// What some work and the later requests of its session need together, as far as the cells in reach have that.
+fn pipelines_needs(
+    work: &Work,
+    (run, inbox): (&Run<Work>, &Inbox<Work>),
+    executor: &Executor,
+    now: Now,
+) -> BTreeMap<Blob, u64> {
+    let later = inbox.upcoming().take(LOOKED_AHEAD_MAX).filter_map(|ask| match ask {
+        Ask::Run(next) if next.session == run.session => Some(&next.work),
+        _ => None,
+    });
+    let calls =
+        [work].into_iter().chain(later).flat_map(Work::commands).filter(|(it, _)| it.is_of_stock()).collect_vec();
+    let too_much = |key: &[u8]| Some(executor.stock_beyond(key, now)[0]);
+    let needs = Command::stock_needs(calls.iter().map(|(command, args)| (*command, &args[..])), too_much);
+    let amount = |(key, need): (&[u8], _)| if let Need::Amount(it) = need { Some((key.into(), it)) } else { None };
+    needs.into_iter().filter_map(amount).collect()
+}
+
 /// By the number of their request.
 #[derive(Default)]
 pub(super) struct Fetches(BTreeMap<u64, Fetch>);
@@ -81,7 +106,14 @@ impl Fetches {
         self.0.entry(number).or_insert(Fetch { called: None, keys, short, far, judged, until, tried_at: None })
     }
 
-    pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
+    pub fn poll(
+        &mut self,
+        (run, inbox): (&Run<Work>, &Inbox<Work>),
+        reader: u64,
+        executor: &Executor,
+        waker: &Waker,
+        now: Now,
+    ) -> Supply {
         if !self.0.contains_key(&run.number) {
             if executor.lacking_stock(&run.work, now).is_empty() {
                 return Supply::Enough;
@@ -96,6 +128,12 @@ impl Fetches {
         }
         loop {
             keys.retain(|key, stage| {
+                if let Stage::AskingForAll(answer) = stage {
+                    match answer.as_mut().poll(&mut Context::from_waker(waker)) {
+                        Poll::Pending => return true,
+                        Poll::Ready(grants) => grants.into_iter().for_each(|grants| *stage = Stage::Arriving(grants)),
+                    }
+                }
                 if let Stage::Asking(need, answer) = stage {
                     match answer.as_mut().poll(&mut Context::from_waker(waker)) {
                         Poll::Pending => return true,
@@ -137,8 +175,17 @@ impl Fetches {
             } else if !run.may_wait {
                 return Supply::Late;
             }
-            *tried_at = Some(now.uptime);
+            let is_first = tried_at.replace(now.uptime).is_none();
+            let mut of_all =
+                if is_first { pipelines_needs(work, (run, inbox), executor, now) } else { BTreeMap::new() };
             for (key, need) in lacking.into_iter().take(KEYS_AT_ONCE_MAX) {
+                if let Some(all) = of_all.remove(&key).filter(|all| matches!(need, Need::Amount(own) if own < *all)) {
+                    // The other half of the time is left for its own need.
+                    let (need, until) = (Need::Amount(all), (now.uptime + *until) / 2);
+                    let answer = executor.host.fetch_stock(Shortage { key: key.clone(), need, until });
+                    keys.insert(key, Stage::AskingForAll(answer));
+                    continue;
+                }
                 if let Need::Amount(amount) = need {
                     lower(judged, &key, amount);
                 }

@@ -22,7 +22,7 @@ use super::missing::may_still_come;
 use crate::Service;
 use crate::forward::{Job, Outcome, Ticket};
 use crate::wire::Noticed;
-use crate::work::{Executor, Ran, Work, disk_of};
+use crate::work::{Executor, Ran, Work};
 
 /// The least and the most time between two looks at what sync has confirmed of a range that waits for it.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(2);
@@ -333,7 +333,7 @@ impl Executor {
     /// Saves a leader's carbon. The answer says whether it has, and waits for the disk.
     pub fn keep_carbon(&self, writer: &CellId, carbon: &Blob, now: Now) -> Ran {
         let (sender, had_any) =
-            ((writer.clone(), disk_of(writer, &self.view.load()).map(|it| it.0)), self.replica.has_carbons());
+            ((writer.clone(), self.view.load().disk_of(writer).map(|it| it.0)), self.replica.has_carbons());
         let lsn = self.replica.allows(V8).then(|| self.replica.keep_carbon(sender, carbon, now)).flatten();
         if !had_any {
             self.leaders.wake();

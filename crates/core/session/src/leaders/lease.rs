@@ -22,7 +22,7 @@ use super::{Layout, Lead, Leaders};
 use crate::Service;
 use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
 use crate::wire::Claim;
-use crate::work::{Executor, Work};
+use crate::work::Work;
 
 /// The usual term. A leader whose answers come slowly asks for more, and the next has to wait that much longer.
 pub(super) const LEASE: Duration = Duration::from_secs(1);
@@ -150,7 +150,7 @@ impl Leases {
             return carbons_at.into_iter().chain([counts_at]).min();
         }
         let mut has_news = !outcomes.is_empty();
-        outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome, executor));
+        outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome, service, now));
         if now.uptime >= self.next_round_at() {
             has_news = true;
             self.ask(service, waker, now);
@@ -166,10 +166,11 @@ impl Leases {
         self.asked_at.map_or(Duration::ZERO, |at| at + if self.is_awaited { RETRY } else { RENEWAL })
     }
 
-    fn hear(&mut self, ticket: Ticket, outcome: Outcome, executor: &Executor) {
+    fn hear(&mut self, ticket: Ticket, outcome: Outcome, service: &Service, now: Now) {
         let Ticket::Task(number, index) = ticket else { return };
         let Some(Round { bids, questions, .. }) = self.rounds.get_mut(&number) else { return };
-        let ((cell, leads), mut answer) = (&questions[index], handover::hear(outcome, executor));
+        let ((cell, leads), mut answer) = (&questions[index], handover::hear(outcome, &service.executor));
+        answer.iter().flatten().flatten().for_each(|consent| service.note_merged_at(cell, &consent.merged, now));
         for (place, lead) in leads.iter().enumerate() {
             let word = match &mut answer {
                 Ok(consents) => consents.get_mut(place).and_then(Option::take).map_or(Word::No, Word::Yes),
@@ -213,7 +214,8 @@ impl Leases {
         let term = if is_repeat { LEASE_MAX } else { self.term.length() };
         let claim = |index: &usize| Claim {
             hash_slots: layout.leads[*index].hash_slots.clone(),
-            is_takeover: bids[index].is_takeover,
+            // Only the answer to a takeover says what a home has.
+            is_takeover: bids[index].is_takeover || executor.misses_any_elsewhere(layout.leads[*index].stretch(), &map),
             term,
         };
         let jobs = Vec::from_iter(questions.iter().enumerate().map(|(place, (cell, leads))| {

@@ -2,19 +2,22 @@
 //!
 //! A home keeps them on disk, and passes them to whoever takes over. A cluster client's command on such a key is refused
 //! until the write has come, or is gone for good: its cell was retired, or has lost the disk. A dark cell still takes plain writes.
+//!
+//! A leader that holds only a part of a hash slot keeps those of the rest too, until a home there says that it has them.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Position, Span, Spans, overlap};
+use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Now, Position, Span, Spans, overlap, without};
 use cellmesh_map::{DiskId, Map, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Note, Refusal, Replica, StorageError};
 use parking_lot::RwLock;
 
+use crate::Service;
 use crate::wire::Noticed;
-use crate::work::{Executor, disk_of};
+use crate::work::Executor;
 
 pub(crate) const WITH_A_LOST_LEADER: &str =
     "BEHIND this key's last leader is out of reach, and alone has a write that it has confirmed";
@@ -57,10 +60,11 @@ impl Missing {
 
     /// It waits for no disk, since a slow one is what makes sync late.
     pub(super) fn add(&self, noticed: Vec<Noticed>, replica: &Replica) {
-        if noticed.iter().all(|it| it.writes.is_empty()) {
+        let state = &mut *self.state.write();
+        let kept = |it: &Noticed| state.writes.get(&(it.writer.clone(), it.disk));
+        if noticed.iter().all(|it| it.writes.is_empty() || kept(it).is_some_and(|kept| kept.covers_all(&it.writes))) {
             return;
         }
-        let state = &mut *self.state.write();
         let note = state.note_of(&noticed);
         state.save(vec![note], replica);
         state.join(noticed);
@@ -132,7 +136,7 @@ impl State {
 }
 
 pub(super) fn may_still_come((writer, disk): &(CellId, Option<DiskId>), map: &Map, view: &View) -> bool {
-    map.cell(writer).is_some_and(|cell| !cell.is_retired()) && (disk.is_none() || *disk == disk_of(writer, view))
+    map.cell(writer).is_some_and(|cell| !cell.is_retired()) && (disk.is_none() || *disk == view.disk_of(writer))
 }
 
 /// The same writes, each over all that its hash slot has of its range.
@@ -148,10 +152,39 @@ fn widened(writes: &Knowledge, map: &Map) -> Knowledge {
     wide
 }
 
+impl Service {
+    /// Takes a home's word on what it has. In the ranges that this cell forwards, the router sees to that from now on.
+    pub(super) fn note_merged_at(&self, home: &CellId, merged: &Knowledge, now: Now) {
+        let Some(map) = self.executor.view.load().map.clone().filter(|_| self.executor.missing.has_any()) else {
+            return;
+        };
+        let forwarded = without(&merged.spans(), &self.executor.held_spans(&map));
+        let state = &mut *self.executor.missing.state.write();
+        for writes in state.writes.values_mut() {
+            let (kept, merged) = (writes.over(forwarded.iter()), merged.over(forwarded.iter()));
+            let left = writes.lacked_by(&merged);
+            if left != *writes {
+                self.forwarder.owe_where_forwarded(home, &kept.meet(&merged), now);
+                (*writes, state.are_notes_old) = (left, true);
+            }
+        }
+    }
+}
+
 impl Executor {
+    fn held_spans(&self, map: &Map) -> Spans {
+        map.ranges_of(&self.cell).map(|(range, _)| range.span()).collect()
+    }
+
+    /// Whether a write is missing in a part of the stretch that this cell does not hold, so that it never arrives here.
+    pub(super) fn misses_any_elsewhere(&self, stretch: Stretch, map: &Map) -> bool {
+        let forwarded = || map.ranges_in(stretch).filter(|range| range.member(&self.cell).is_none());
+        self.missing.has_any() && !self.missing.over(&Vec::from_iter(forwarded().map(|range| range.span()))).is_empty()
+    }
+
     pub fn take_notice(&self, writer: &CellId, writes: &Knowledge) {
         let noticed =
-            Noticed { writer: writer.clone(), disk: disk_of(writer, &self.view.load()), writes: writes.clone() };
+            Noticed { writer: writer.clone(), disk: self.view.load().disk_of(writer), writes: writes.clone() };
         self.missing.add(vec![noticed], &self.replica);
     }
 
@@ -170,7 +203,7 @@ impl Executor {
         (!lacked.is_empty()).then_some((lacked, is_in_reach))
     }
 
-    /// Forgets what has arrived, never will, or lies in ranges that this cell has left.
+    /// Forgets what has arrived, never will, or lies in ranges that this cell neither holds nor leads.
     #[inline]
     pub(super) fn review_missing(&self, now: Duration) {
         if !self.missing.has_any() || now < self.missing.state.read().reviewed_at + REVIEW_GAP {
@@ -178,7 +211,8 @@ impl Executor {
         }
         let view = self.view.load();
         let Some(map) = view.map.as_ref() else { return };
-        let held = Spans::from_iter(map.ranges_of(&self.cell).map(|(range, _)| range.span()));
+        let (mut held, layout) = (self.held_spans(map), self.leaders.layout.load());
+        held.extend(layout.leads.iter().filter(|lead| lead.leader.cell == self.cell).map(|lead| lead.stretch().span()));
         let known = self.replica.published().knowledge;
         let state = &mut *self.missing.state.write();
         let mut has_changed = false;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
-use cellmesh_crdt::{CellId, Dot, Now, Tier, Vector};
+use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
+use cellmesh_map::Cell;
+use cellmesh_mesh::{LostDisk, View};
 use itertools::Itertools;
 
 use super::messages::FOR_PUBLISHING;
@@ -31,6 +33,17 @@ impl Notifier {
             return false;
         };
         self.messages.baseline.as_ref().is_none_or(|it| it.had.has(stamp) || before_start > it.reach)
+    }
+
+    /// Closes this cell's subscribers if a depot's disk is gone. Only that could have told of the last messages that it took.
+    pub(super) fn follow_lost_disks(&mut self, view: &View) {
+        let Some(map) = self.view.map.as_ref().filter(|_| self.view.lost_disks != view.lost_disks) else { return };
+        let is_new = |disk: &LostDisk| self.view.lost_disks.iter().all(|(known, _)| known != disk);
+        let is_of_depot = |disk: &LostDisk| disk.cell != view.cell && map.cell(&disk.cell).is_some_and(Cell::is_core);
+        if view.lost_disks.iter().any(|(disk, _)| is_new(disk) && is_of_depot(disk)) {
+            let (loss, own) = (Point::default().loss(Actor(0), Duration::ZERO), view.cell.clone());
+            self.close_hearers(&loss, |(cell, _)| *cell == own);
+        }
     }
 
     /// Tells new links the last number of each run that they will not be sent again, of those that come here first.

@@ -410,6 +410,7 @@ impl Notifier {
             if !Arc::ptr_eq(view, &self.view) {
                 self.announcer.follow_view(view, &mut self.post);
                 self.unsettled.extend(self.interests.keys());
+                self.follow_lost_disks(view);
                 self.view = view.clone();
             } else if self.post.is_stopping {
                 self.announcer.follow_view(view, &mut self.post);

@@ -39,7 +39,7 @@ pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
 pub(crate) use stock::is_short;
 pub(crate) use stragglers::{Roundup, StragglerWait};
-pub(crate) use tokens::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, disk_of};
+pub(crate) use tokens::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens};
 pub(crate) use trial::Sighting;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
@@ -211,7 +211,7 @@ impl Step {
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
             Self::After(precedent) => precedent.key.len(),
-            Self::Reach(_) | Self::Insist | Self::Claim(_) => 0,
+            Self::Reach(_) | Self::Insist | Self::Publishes | Self::Claim(_) => 0,
         }
     }
 }

@@ -245,6 +245,7 @@ impl Surroundings<'_, '_, '_, '_> {
                 let publication = Publication::new(channel, text, &self.program.user, self.executor)?;
                 self.permit(None, |user| publication.check(user))?;
                 self.trial.publish(publication)?;
+                self.trial.has_program_published = true;
                 Reply::count(self.executor.channels.listener_count(channel))
             }
             _ => Reply::error("ERR This command is not allowed from script"),

@@ -99,6 +99,9 @@ pub(super) struct Trial {
     stock_steps: Vec<Step>,
     stock_bytes: usize,
     pub is_short: bool,
+    pub has_program_published: bool,
+    /// Whether the script's cell must first learn of that.
+    pub is_unforeseen: bool,
     pub takes: Option<Takes>,
     publications: Vec<Publication>,
     published_bytes: usize,
@@ -200,7 +203,7 @@ impl Trial {
         now: Now,
     ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) | Step::Claim(_) => {
+            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) | Step::Claim(_) | Step::Publishes => {
                 unreachable!("the executor sees to those")
             }
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),
@@ -242,7 +245,7 @@ impl Executor {
         loop {
             let (locked_count, program_bytes) = (trial.undeclared.len(), trial.program_bytes);
             (trial.published_bytes, trial.begun_count, trial.made_count, trial.is_short) = Default::default();
-            trial.stock_bytes = 0;
+            (trial.stock_bytes, trial.has_program_published) = Default::default();
             let result = self.run_script(script, (&[], &mut trial), caller, protocol, now);
             let (publications, steps) = (take(&mut trial.publications), take(&mut trial.stock_steps));
             let is_unknown = trial.precedents.is_unknown();
@@ -258,6 +261,7 @@ impl Executor {
                 }
                 (_, Some(reason), _) => return Err(reason.into()),
                 _ if trial.is_late => Stop::Late,
+                _ if trial.is_unforeseen => Stop::Beyond(Vec::new()),
                 (_, _, found @ [key, ..]) => {
                     probe!("session: a script is tried again with more keys");
                     let place = script.other_keys().next().unwrap_or(key);

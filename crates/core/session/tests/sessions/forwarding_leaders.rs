@@ -31,6 +31,11 @@ fn outlive_the_writer(mut world: World, leader: &str, key: &str, show: impl FnOn
 
 /// The leader of `{t}k` is no home of it.
 fn with_a_split_tag() -> (World, &'static str) {
+    split_and_move(|leader, _| leader)
+}
+
+/// Moves the part of `{t}` that has `{t}k` away from one of its homes, given the leader and the other. Returns the leader.
+fn split_and_move(choose: impl Fn(&'static str, &'static str) -> &'static str) -> (World, &'static str) {
     let mut world = World::meshed(2);
     let (key, at) = ("{t}k", Position::of(b"{t}k"));
     world.command(Change::Split { slot: world.slot_of(key), at });
@@ -39,7 +44,8 @@ fn with_a_split_tag() -> (World, &'static str) {
     let leader = leader_among(&mut world, &CORES, key);
     let is_home = |cell: &&str| world.map.range_at(at).active_homes().any(|home| *home == (*cell).into());
     let to = CORES.into_iter().find(|cell| !is_home(cell)).unwrap().into();
-    world.command(Change::Move { slot: world.slot_of(key), from: leader.into(), to });
+    let from = choose(leader, others(leader).into_iter().find(is_home).unwrap()).into();
+    world.command(Change::Move { slot: world.slot_of(key), from, to });
     world.pass(SECOND * 30);
     leader_among(&mut world, &[leader], key);
     (world, leader)
@@ -78,6 +84,28 @@ fn a_forwarded_write_is_read_from_the_next_home() {
         world.pass(SECOND * 10);
         leader_among(&mut world, &[leader], "{t}k");
     }
+}
+
+#[test]
+fn a_new_leader_that_is_no_home_of_a_key_passes_over_no_write_that_is_only_in_a_carbon() {
+    let (mut world, old) = split_and_move(|_, other| other);
+    run_at_cluster_port(&mut world, old, "GET {t}k");
+    world.pass(SECOND);
+    world.hold(old, TaskKind::Send, true);
+    assert_eq!(run_at_cluster_port(&mut world, old, "INCR {t}k"), "1");
+    let keeper = others(old).into_iter().find(|home| world[*home].replica.has_carbons()).unwrap();
+    world.hold(keeper, TaskKind::MergeStaged, true);
+    world.crash(old);
+    world.pass(SECOND * 10);
+    let new = leader_among(&mut world, &others(old), "{t}none");
+    assert_ne!(new, keeper);
+    for _ in 0..3 {
+        assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}k; INCR {t}k"), "-BEHIND; -BEHIND");
+        world.pass(SECOND * 2);
+    }
+    world.hold(keeper, TaskKind::MergeStaged, false);
+    world.pass(SECOND * 2);
+    assert_eq!(run_at_cluster_port(&mut world, new, "GET {t}k"), "1");
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use cellmesh_map::Change;
+use cellmesh_map::{Change, DiskId};
+use cellmesh_mesh::Fate;
 use cellmesh_sim::TaskKind;
 
+use crate::once::tell_of_fate;
 use crate::world::{Client, FIELD, STEP, World};
 
 /// Gives up on the first home of `{t}k`, which has yet to look at the write.
@@ -146,6 +148,41 @@ fn a_session_that_cannot_follow_its_own_is_closed_and_others_go_on() {
     world.pass(Duration::from_secs(1));
     assert!(world.is_closed(client));
     assert_eq!(world.run_at(FIELD, "SREM k b"), "1");
+}
+
+#[test]
+fn so_it_is_if_its_home_is_back_on_another_disk_whoever_has_heard_of_that() {
+    for (is_restored, has_heard) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::new();
+        let (client, backup) = (world.connect(FIELD), world[world.homes("k")[0]].disk.copy());
+        let [first, _] = lose_answer(&mut world, client, "SADD k a");
+        world.muted.clear();
+        world.start(first, backup, Vec::new());
+        let fate = if is_restored { Fate::Restored(world[first].replica.actor()) } else { Fate::Replaced(1) };
+        if !is_restored {
+            let listed = world.map.cell(&first.into()).unwrap();
+            let (spec, replaces) = (listed.spec.clone(), listed.announced);
+            world.map.apply(&Change::Announce { spec, disk: DiskId(77), replaces }).unwrap();
+            world.activate_all();
+        }
+        [first, FIELD].iter().take(1 + usize::from(has_heard)).for_each(|it| tell_of_fate(&mut world, it, first, fate));
+        world.rejoin(first);
+        world.send(client, "SREM k a");
+        world.pass(Duration::from_secs(3));
+        assert!(matches!(&*world.take(client), "" | "-BEHIND") && world.is_closed(client), "{is_restored} {has_heard}");
+        assert_eq!(world.run_at(FIELD, "SREM k b"), "0");
+    }
+}
+
+#[test]
+fn a_home_that_is_back_on_its_own_disk_closes_no_session() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, _] = lose_answer(&mut world, client, "SADD k a");
+    world.muted.clear();
+    world.restart(first);
+    world.rejoin(first);
+    assert_eq!((world.run(client, "SREM k a").as_str(), world.is_closed(client)), ("1", false));
 }
 
 #[test]

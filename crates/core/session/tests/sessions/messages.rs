@@ -3,6 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_map::Change;
 use cellmesh_session::Config;
 use itertools::Itertools;
 
@@ -145,21 +146,27 @@ fn a_ship_that_went_dark_during_a_transaction_tells_of_its_message_when_it_retur
     assert_hears_or_is_closed(&mut world, listener);
 }
 
-/// For these two, see `journal/judging-lost-messages.md`.
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
-    let mut world = World::new();
-    let listener = world.connect("c");
-    world.run(listener, "SUBSCRIBE news");
-    world.muted.insert("b");
-    world.run_at("b", "PUBLISH news 0");
-    world.crash("b");
-    assert_hears_or_is_closed(&mut world, listener);
+    for (cell, is_retired) in [("c", true), ("c", false), (FIELD, true)] {
+        let mut world = World::meshed(3);
+        let listener = world.connect(cell);
+        world.run(listener, "SUBSCRIBE news");
+        world.pass(Duration::from_secs(1));
+        world.cut("b", &["a", "c", FIELD]);
+        world.run_at("b", "PUBLISH news 0");
+        world.crash("b");
+        world.pass(Duration::from_secs(20));
+        match is_retired {
+            true => world.command(Change::RetireByForce("b".into())),
+            false => world.reboot_on("b", Default::default()),
+        }
+        assert_hears_or_is_closed(&mut world, listener);
+    }
 }
 
 /// The field cell's script publishes and gets `UNCERTAIN`.
-fn lose_the_answer_of_a_script(rules: &'static str, name: &str) {
+fn lose_the_answer_of_a_script(rules: &'static str) {
     let mut world = World::with(Config::default(), &[("app", "one", rules), ("all", "two", "~* &* +@all")]);
     let listener = world.connect("c");
     world.run(listener, "AUTH app one; SUBSCRIBE news");
@@ -168,22 +175,51 @@ fn lose_the_answer_of_a_script(rules: &'static str, name: &str) {
     assert_eq!(world.run(publisher, "AUTH app one; GET k"), "OK; nil");
     let home = world.homes("k")[0];
     world.hold_answers(home, FIELD, Duration::from_secs(5));
-    let script = format!(r#"EVAL "redis.call('incr', KEYS[1]) redis.call({name}, 'news', 0)" 1 k"#);
-    assert_eq!(world.run(publisher, &script), "-UNCERTAIN");
+    let script = r#"EVAL "redis.call('incr', KEYS[1]) redis.call('publish', 'news', 0)" 1 k"#;
+    assert_eq!(world.run(publisher, script), "-UNCERTAIN");
     assert_eq!(world.run_at(home, "AUTH app one; GET k"), "OK; 1");
     assert_hears_or_is_closed(&mut world, listener);
     assert!(rules.contains("&* ") || !world.is_closed(bystander));
 }
 
 #[test]
-#[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_the_message_of_an_uncertain_script_that_builds_the_commands_name() {
-    lose_the_answer_of_a_script("~* &* +@all", "'pub' .. 'lish'");
+    // It is sent back once, so the answers are held from each moment on.
+    let has_run_unheard = |step_count: u32| {
+        let mut world = World::new();
+        let ([listener, publisher], home) = (["c", FIELD].map(|cell| world.connect(cell)), world.homes("k")[0]);
+        world.run(listener, "SUBSCRIBE news");
+        assert_eq!(world.run(publisher, "SET k 0"), "OK");
+        world.send(publisher, r#"EVAL "redis.call('incr', KEYS[1]) redis.call('pub' .. 'lish', 'news', 0)" 1 k"#);
+        (0..step_count).for_each(|_| world.step());
+        world.hold_answers(home, FIELD, Duration::from_secs(5));
+        let (reply, has_run) = (world.receive(publisher, 1), world.run_at(home, "GET k") == "1");
+        has_run.then(|| assert_hears_or_is_closed(&mut world, listener));
+        has_run && reply == "-UNCERTAIN"
+    };
+    assert!((0..8).filter(|step_count| has_run_unheard(*step_count)).count() > 0);
+}
+
+#[test]
+fn such_a_script_runs_and_publishes_once_wherever_it_is_sent() {
+    let mut world = World::new();
+    let listener = world.connect("c");
+    world.run(listener, "SUBSCRIBE news");
+    let script =
+        r#"EVAL "local n = redis.call('incr', KEYS[1]) redis.call('pub' .. 'lish', 'news', n - 1) return n" 1 k"#;
+    let mut count = 0;
+    for cell in CORES.into_iter().chain([FIELD]) {
+        let calls = format!("{script}; MESH ONCE t {script}; MULTI; {script}; EXEC");
+        assert_eq!(world.run_at(cell, &calls), format!("{}; {}; OK; QUEUED; [{}]", count + 1, count + 2, count + 3));
+        world.pass(Duration::from_secs(1));
+        count += 3;
+    }
+    assert_eq!(world.take(listener), numbered(0..count));
 }
 
 #[test]
 fn a_subscriber_learns_of_the_message_of_an_uncertain_script_whose_user_has_only_some_channels() {
     for rules in ["~* &other &n* +@all", "~* &other &news +@all", "~* &other &[mn]ews +@all"] {
-        lose_the_answer_of_a_script(rules, "'publish'");
+        lose_the_answer_of_a_script(rules);
     }
 }

@@ -23,9 +23,19 @@ enum Reach {
 
 /// The ship returns over such links, each of which is silent for 5 s and followed by a gap of 3 s.
 fn return_over(links: impl Iterator<Item = Reach>, writer: usize, readers: &[usize]) -> (Net, String) {
+    return_after(|_| (), links, writer, readers)
+}
+
+fn return_after(
+    event: impl FnOnce(&mut Net),
+    links: impl Iterator<Item = Reach>,
+    writer: usize,
+    readers: &[usize],
+) -> (Net, String) {
     let [key] = late();
     let mut net = calm(&key);
     net.cut(SHIP, HOME);
+    event(&mut net);
     net.run(seconds(30));
     net.set(writer, &key, b"new");
     net.run(seconds(1));
@@ -66,6 +76,15 @@ fn check_both_ways(links: &[Reach]) {
 #[test]
 fn links_that_bring_only_a_handshake_give_no_old_value() {
     check_both_ways(&[Reach::Handshake]);
+}
+
+#[test]
+fn nor_do_they_at_a_home_that_has_heard_nothing_else_from_the_ship_since_its_start() {
+    let restart = |net: &mut Net| {
+        net.restart(HOME, net.cells[HOME].disk.clone());
+        net.connect(HOME, FAR);
+    };
+    return_after(restart, std::iter::repeat(Reach::Handshake), SHIP, &[HOME, FAR]);
 }
 
 #[test]

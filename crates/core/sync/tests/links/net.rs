@@ -125,6 +125,7 @@ impl Net {
     fn note_link(&self, [left, right]: [usize; 2], is_up: bool) {
         for (from, to) in [(left, right), (right, left)] {
             let Some(cell) = &self.cells[from].process else { continue };
+            cell.ahead.set_holds(|_| everything());
             cell.ends.get(&to).inspect(|end| cell.ahead.note_link(end.connection, is_up));
         }
     }

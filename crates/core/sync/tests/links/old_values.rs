@@ -107,9 +107,7 @@ fn a_home_that_restarts_after_its_disk_has_failed_gets_no_new_minute_from_a_writ
     restart_between_a_neighbour_and_the_writer(Fault::FailingSync, false);
 }
 
-/// A known bug: see `journal/bugs/zsync-1-a-restart-forgets-what-was-due.md`.
 #[test]
-#[should_panic(expected = "Merged at")]
 fn nor_does_it_if_that_writer_has_restarted_too() {
     restart_between_a_neighbour_and_the_writer(Fault::FailingSync, true);
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Span, Vector, probe};
-use cellmesh_map::Stretch;
+use cellmesh_map::{DiskId, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
 
+use super::fences::DoubtId;
 use super::ledger::{Loss, LostPart, Writes};
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
@@ -91,6 +92,7 @@ impl<W: Work> Router<W> {
     pub fn handle_view(&mut self, view: &View, now: Now) {
         if let Some(map) = &view.map {
             self.routes.follow(view, map, &mut self.peers, &mut self.writes, now.uptime);
+            self.peers.follow_disks(view, now.uptime);
             self.sessions.recall_strays(&self.routes, &mut self.peers);
             (self.has_news, self.peers.fences.has_changed) = (true, true);
         } else {
@@ -214,7 +216,7 @@ impl<W: Work> Router<W> {
                         }
                         self.handle_reply(peer, request, (answer, reply), now.uptime).map(|ran| answered.extend(ran))
                     }
-                    (Some(Sent::Probe(start, round)), Answer::Probed(sight)) => {
+                    (Some(Sent::Probe(start, round)), Answer::Probed(sight) | Answer::ProbedOn(sight, _)) => {
                         link.health.is_unwritable = sight.is_unwritable;
                         let index = self.routes.at(start);
                         let route = &self.routes.list[index];
@@ -244,19 +246,18 @@ impl<W: Work> Router<W> {
                         Ok(())
                     }
                     (Some(Sent::Doubts(doubts)), Answer::Probed(sight)) => {
-                        self.peers.record(peer, sight.known);
-                        for doubt @ (place, _) in doubts {
-                            self.peers.fences.settle(doubt);
-                            self.owe_late_write(peer, place, now.uptime);
-                        }
-                        self.has_news = true;
+                        self.settle_doubts(peer, doubts, (sight.known, self.peers[peer].disk), now.uptime);
                         Ok(())
                     }
-                    (Some(Sent::Unheard(stretch)), Answer::Probed(sight)) => {
+                    (Some(Sent::Doubts(doubts)), Answer::ProbedOn(sight, disk)) => {
+                        self.settle_doubts(peer, doubts, (sight.known, disk), now.uptime);
+                        Ok(())
+                    }
+                    (Some(Sent::Unheard(stretch)), Answer::Probed(sight) | Answer::ProbedOn(sight, _)) => {
                         self.owe_unheard_writes(peer, stretch, &sight.known, now.uptime);
                         Ok(())
                     }
-                    (Some(Sent::Sounding(stretch, number)), Answer::Probed(sight)) => {
+                    (Some(Sent::Sounding(stretch, number)), Answer::Probed(sight) | Answer::ProbedOn(sight, _)) => {
                         link.soundings.entry(stretch).and_modify(|it| it.hear(number, sight.known));
                         self.has_news = true;
                         Ok(())
@@ -269,8 +270,28 @@ impl<W: Work> Router<W> {
         result
     }
 
+    /// Takes a replica's word on the writes that were given up there. Only the disk that they went to can tell all.
+    fn settle_doubts(
+        &mut self,
+        peer: PeerIndex,
+        doubts: Vec<DoubtId>,
+        (known, disk): (Knowledge, Option<DiskId>),
+        now: Duration,
+    ) {
+        self.peers.record(peer, known);
+        for doubt @ (place, _) in doubts {
+            let stranded = self.peers.fences.hear(doubt, disk, now + self.peers.config.ask_interval);
+            stranded.inspect(|session| self.sessions.end(*session, place.stretch, &mut self.peers));
+            self.owe_late_write(peer, place, now);
+        }
+        self.has_news = true;
+    }
+
     /// Asks the replicas in reach what became of the writes that were given up there.
     fn ask_about_doubts(&mut self, now: Duration) {
+        for (session, place) in self.peers.take_stranded() {
+            self.sessions.end(session, place.stretch, &mut self.peers);
+        }
         // A cell leaves a replica list only when the homes have all that it wrote, or when it is lost.
         let routes = |at: Place| self.routes.over(&at.stretch.span()).map(|index| &self.routes.list[index]);
         let is_holder = |peer, at| routes(at).flat_map(|route| &route.holders).any(|it| it.peer == peer);
@@ -414,7 +435,7 @@ impl<W: Work> Router<W> {
                 return Ok(Some(request));
             }
             // It would go to the client as it is, and put the session's later replies out of step.
-            Answer::Done { .. } | Answer::Probed(_) => {
+            Answer::Done { .. } | Answer::Probed(_) | Answer::ProbedOn(..) => {
                 session.fail(&request, Failure::Uncertain);
                 return Err(WireError::BadReply);
             }

@@ -23,7 +23,7 @@ use super::takes::{Take, Watched};
 use super::{Deciding, Mandate, other_homes};
 use crate::forward::{Job, Outcome};
 use crate::wire::{Doubted, Rivalry};
-use crate::work::{Executor, Ran, Stop, Token, Work, disk_of};
+use crate::work::{Executor, Ran, Stop, Token, Work};
 
 /// They read as notes of tokens whose user has no name, and so are deleted when those are.
 const DOUBT_PREFIX: &[u8] = b"once1/user/\0doubt/";
@@ -267,7 +267,7 @@ impl Executor {
         }
         let seen = mandate.seats.iter().map(|(_, key)| (Position::of(key), seen_in(&span_of(key)))).collect();
         let homes = mandate.seats.iter().flat_map(|(seat, _)| &seat.others).unique();
-        let homes = homes.map(|home| (home.clone(), disk_of(home, &view))).collect();
+        let homes = homes.map(|home| (home.clone(), view.disk_of(home))).collect();
         let (mut grounds, name) =
             (Grounds { run: self.replica.actor(), seen, homes }, token.map(|it| Doubt::name(origin, it)));
         if let Some((token, name)) = token.zip(name.clone()) {
@@ -361,7 +361,7 @@ impl Executor {
 
     /// Whether this cell was a home with that disk, and has another now.
     pub(super) fn has_lost_notes(&self, disk: Option<DiskId>) -> bool {
-        disk.is_some() && disk != disk_of(&self.cell, &self.view.load())
+        disk.is_some() && disk != self.view.load().disk_of(&self.cell)
     }
 
     /// Says whether this cell has made a rival of another's decision. `disk` is the one that it had then, if it was a home.
