@@ -270,11 +270,14 @@ fn a_depot_that_was_admitted_just_before_a_restore_joins() {
 #[test]
 #[should_panic(expected = "core-0 is still Joining")]
 fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
-    let script = "seed 52002846 cores 2 fields 0 copies 1 keys 6 members 1: ask 0 0 4; ask 1 0 4; ask 2 0 4; ask 3 0 4; \
+    let script = "cores 2 fields 0 copies 1 keys 6 members 1: ask 0 0 4; ask 1 0 4; ask 2 0 4; ask 3 0 4; \
                   wait 3000; wipe 0; wait 6000; wipe 2; wait 6000; add 0; wipe 0; wait 4074; retire 0; wait 5582; \
                   backup 1; admit 0; cut 430 27 12; wait 5609; drain 1; wait 4922; add 34 43 4; wait 3539; \
                   heal 472 2 26; wait 835; restore 5";
-    run(&script.parse().unwrap(), false).unwrap();
+    // Only some seeds have the timing.
+    for seed in 52_002_846..52_002_946_u64 {
+        run(&format!("seed {seed} {script}").parse().unwrap(), false).unwrap();
+    }
 }
 
 /// seeds-11: its links carry one item for each round trip, and the replicas agree after 69 s.
