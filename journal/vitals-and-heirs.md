@@ -20,7 +20,7 @@ Raft already followed the map's voters, with learners and joint consensus. So th
 
 Heirs go to the end of the list. The balancer runs at the first voter in reach, and an heir in that place would wait 10 minutes again.
 
-Reading the consensus crate with frequent replacements in mind showed three holes. None was first met in a run.
+Reading the consensus crate with frequent replacements in mind showed three holes. Each has a test in `heirs.rs` that fails without its fix. That of the first shows only the refusal, and not a second group.
 
 1. **The map could run ahead of Raft.** A learner that dies at the wrong moment holds up the change of membership, but not the map. After enough such changes the map's voters would include none of Raft's. They would all meet, see no majority, and found a second group beside the first.
    The leader now writes a `Reseat` only if it keeps most of each of Raft's sets. Voters that all meet then include most of those, which is what the proof for founding needs.
@@ -53,12 +53,19 @@ readings kept open every link that the ship had ever dialed. They now go only ov
 | a ship sends, and receives | 26, 48 | 45, 66 |
 | a depot sends | 3,350 | 3,880 |
 
-That is the worst case, of one reading each way every 15 s. A ship's line carries none while both disks stand still. No larger fleet was measured.
+That is the worst case, of one reading each way every 15 s. A ship's line carries none while both disks stand still. A stalled ship sends one every 15 s, also at its quota. No larger fleet was measured.
+
+A test that a spare link ends while the ship's disk keeps changing failed twice, and was dropped. Its premise was wrong: the build before keeps such a link open too, with other messages every few seconds. So no test guards that rule.
 
 Readings are ordered by run and number, and not by a clock: a ship that starts on a guessed time would lose to its own old row. The keeper of a table counts the runs.
 A relayed reading counts only while its neighbour still relays that cell. Otherwise two depots would outbid each other for ever once a truck had restarted and linked by itself.
 
 A stall is measured by the cell that has the writes. The core's own list of unsent writes misses those of a ship that reaches none of their homes. A *piece* is a confirmed batch with more than knowledge in it, since a ship at its quota still sends knowledge.
+
+Two cases are known to fall short. Both need the exact test of `MESH SENT` in place of the estimate of unsent bytes.
+
+- A truck that reaches the core only through a ship does not hear what a home has. If it has written since its last direct link, it shows as stalled whenever the ship does, though its own writes may have arrived.
+- A ship whose only linked home runs on a disk that the map lacks syncs nothing, and counts nothing as unsent. It shows 0.
 
 ## The page
 
