@@ -16,7 +16,7 @@
 | at a home that slows its writers | Another home falls ever further behind. |
 | on a cluster port | A new leader lacks what the old one showed: [sessions-13](sessions-13-a-dead-leaders-last-writes.md). |
 
-**Narrowed.** Unless over 16,384 keys were used on the link, only [the keys that were forwarded](sessions-12-a-move-shuts-a-range.md) now wait, until the cell restarts. Letting sums pass after a restart was tried, and gave wrong sums (sessions-8).
+**Narrowed.** Another connection's [lost decision](../lost-decisions.md) holds up no write until its client is told. Unless over 16,384 keys were used on the link, only [the keys that were forwarded](sessions-12-a-move-shuts-a-range.md) now wait, until the cell restarts. Letting sums pass after a restart was tried, and gave wrong sums (sessions-8).
 
 **What cannot be mended.** Here two promises collide, and the wait is the only way that gives no wrong answer.
 

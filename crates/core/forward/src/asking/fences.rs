@@ -6,8 +6,11 @@
 //!
 //! If its disk has been replaced or has gone back since, nobody can say that, and a backup may yet bring the write. Its session is then
 //! *stranded*, and ends.
+//!
+//! While its client is *untold*, the write is merely under way, and other connections' writes are concurrent with it. So where
+//! the cell holds the keys, it is the `UNCERTAIN` that waits for all this, in place of the plain writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -16,7 +19,8 @@ use cellmesh_map::{DiskId, Stretch};
 
 use super::peers::PeerIndex;
 use super::place::Place;
-use crate::{Job, SessionId, Work};
+use super::session::Request;
+use crate::{Job, SessionId, Ticket, Work};
 
 /// A link, and the number of an ask on it.
 pub(super) type AskId = (u64, u64);
@@ -34,6 +38,8 @@ pub(super) struct Fence {
     /// The disk that the write went to, unless that changed meanwhile.
     pub disk: Option<DiskId>,
     pub session: SessionId,
+    /// The write's place among all requests.
+    pub order: u64,
     pub is_sum: bool,
     pub assignment: Option<&'static str>,
 }
@@ -56,11 +62,21 @@ enum Concern {
     Others,
 }
 
+/// By session and place among all requests, each with the uptime after which more from its client shows a shared connection.
+type Untold = BTreeMap<(SessionId, u64), (Ticket, Duration)>;
+
+impl Fence {
+    fn binds(&self, session: SessionId, untold: &Untold) -> bool {
+        self.session == session || !untold.contains_key(&(self.session, self.order))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Fences {
     /// A walk has no position, and fences all.
     standing: BTreeMap<(Option<Place>, AskId), Fence>,
     doubts: BTreeMap<DoubtId, Doubt>,
+    untold: Untold,
     /// No write whose lease has run out has a later time. Its replica's clock may be ahead of the next one's.
     pub passed_ms: u64,
     /// Whether one may have come or gone since the routes last followed them.
@@ -93,6 +109,39 @@ impl Fences {
         places.iter().flatten().for_each(|place| self.settle((*place, ask)));
     }
 
+    /// Keeps the failure of a write that was just given up.
+    pub fn withhold<W>(&mut self, request: &Request<W>, asked_at: Duration) {
+        self.untold.insert((request.session, request.order), (request.ticket, asked_at));
+    }
+
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
+    /// Takes a session's untold writes. From now on their fences bind all.
+    pub fn tell(&mut self, session: SessionId) -> impl Iterator<Item = Ticket> {
+        self.untold.extract_if((session, 0)..=(session, u64::MAX), |_, _| true).map(|(_, (ticket, _))| ticket)
+    }
+
+    /// The same for those that no write would wait for any more, or whose clients have gone on since that uptime.
+    pub fn tell_due(
+        &mut self,
+        is_in_reach: impl Fn(PeerIndex) -> bool,
+        has_gone_on: impl Fn(SessionId, Duration) -> bool,
+    ) -> Vec<(SessionId, Ticket)> {
+        let is_untold = |fence: &Fence| self.untold.contains_key(&(fence.session, fence.order));
+        let mut unsettled = BTreeSet::from_iter(self.standing.values().map(|fence| fence.order));
+        let holds_up = |it: &&mut Doubt| it.concern != Concern::OwnSession && is_in_reach(it.fence.peer);
+        for Doubt { fence, due_at, .. } in self.doubts.values_mut().filter(|it| is_untold(&it.fence)).filter(holds_up) {
+            *due_at = due_at.and(Some(Duration::ZERO));
+            unsettled.insert(fence.order);
+        }
+        let due = self.untold.extract_if(.., |(session, order), (_, asked_at)| {
+            !unsettled.contains(order) || has_gone_on(*session, *asked_at)
+        });
+        due.map(|((session, _), (ticket, _))| (session, ticket)).collect()
+    }
+
     pub fn expire(&mut self, now: Duration) {
         for ((place, ask), fence) in self.standing.extract_if(.., |_, fence| fence.ends_at <= now) {
             self.has_changed = true;
@@ -104,13 +153,13 @@ impl Fences {
 
     /// Whether this write must wait. The order of two sums makes no difference.
     #[inline]
-    pub fn hold_up<W: Work>(&self, job: &Job<W>) -> bool {
+    pub fn hold_up<W: Work>(&self, Request { job, session, .. }: &Request<W>) -> bool {
         if self.is_empty() {
             return false;
         }
         let (is_sum, places) = (job.work.is_sum(), job.places());
         let mut fences = places.iter().flat_map(|place| self.standing_in(place.stretch));
-        job.work.is_walk() || fences.any(|fence| !(is_sum && fence.is_sum))
+        job.work.is_walk() || fences.any(|fence| fence.binds(*session, &self.untold) && !(is_sum && fence.is_sum))
     }
 
     /// The given-up writes that this one has to see if it runs at that replica. Their own are then to be asked at once.
@@ -136,7 +185,8 @@ impl Fences {
                 let (fence, is_heard) = (doubt.fence, doubt.concern == Concern::OwnSession);
                 let may_pass = (fence.is_sum && job.work.is_sum())
                     || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier))
-                    || (is_heard && fence.session != session);
+                    || (is_heard && fence.session != session)
+                    || !fence.binds(session, &self.untold);
                 // The write's own replica runs the two in order, unless it has started again.
                 let is_in_order = fence.peer == server && (fence.session != session || Some(ask.0) == link);
                 if !is_in_order && !may_pass {

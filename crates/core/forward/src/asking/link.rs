@@ -450,8 +450,8 @@ impl<W: Work> LinkForwarder<W> {
                 let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
                 let (end_ms, is_sum, assignment) =
                     (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.assignment());
-                let fence =
-                    Fence { ends_at, end_ms, peer, disk: disk_at(request.sent_at), session, is_sum, assignment };
+                let (disk, order) = (disk_at(request.sent_at), request.order);
+                let fence = Fence { ends_at, end_ms, peer, disk, session, order, is_sum, assignment };
                 fences.raise(&places, (self.facts.id, number as u64), fence);
                 *sent = Sent::Abandoned(places, is_sum);
             }

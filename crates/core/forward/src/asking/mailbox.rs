@@ -93,7 +93,7 @@ impl Mailbox {
         Some(self.wait_max_ms.load(Ordering::Relaxed)).filter(|ms| *ms > 0).map(Duration::from_millis)
     }
 
-    /// Says when the client last sent anything, as of its latest jobs. Those may leave much later, in a long pipeline.
+    /// Says when the client last sent anything. Its jobs may leave much later, in a long pipeline.
     #[inline]
     pub fn set_asked_at(&self, at: Duration) {
         self.asked_at_ms.store(at.as_millis() as u64, Ordering::Relaxed);

@@ -197,6 +197,11 @@ impl<W: Work> Destinations<W> {
         stalled_at.is_some_and(|at| now < at + self.config.wait_max)
     }
 
+    /// Whether it is linked, or has been silent for less than a request's wait. By then a write that it had has been told its fate.
+    pub fn holds_up_held_writes(&self, peer: PeerIndex, now: Duration) -> bool {
+        self.is_linked(peer) || self[peer].silence.is_some_and(|it| now < it.since + self.config.wait_max)
+    }
+
     pub fn is_dialing(&self, peer: PeerIndex, now: Duration) -> bool {
         !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until)
     }
@@ -223,6 +228,10 @@ impl<W: Work> Destinations<W> {
     pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut LinkForwarder<W>)> {
         self.sweeps_at = Some(Duration::ZERO);
         self.list.iter_mut().enumerate().filter_map(|(index, peer)| Some((index, peer.link.as_mut()?)))
+    }
+
+    pub fn indexes(&self) -> std::ops::Range<PeerIndex> {
+        0..self.list.len()
     }
 
     /// The other cells whose links are in use.

@@ -311,13 +311,16 @@ impl<W: Work> Session<W> {
             return None;
         }
         if request.job.is_write {
-            let mut is_fenced = peers.fences.hold_up(&request.job);
+            let mut is_fenced = peers.fences.hold_up(&request);
             let link = peers[peer].link.as_ref().map(|link| link.facts.id);
             for doubt in peers.fences.doubts_for(&request.job, self.id, (peer, link)) {
                 let is_own = doubt.session == self.id;
                 is_own.then(|| peers.want(doubt.peer, now));
                 let may_return = peers.is_dialing(doubt.peer, now) || now < doubt.ends_at + peers.config.dial_wait;
-                let is_in_reach = peers.is_linked(doubt.peer) || peers.is_briefly_silent(doubt.peer, now);
+                let is_in_reach = match peer == HERE && !is_own {
+                    true => peers.holds_up_held_writes(doubt.peer, now),
+                    false => peers.is_linked(doubt.peer) || peers.is_briefly_silent(doubt.peer, now),
+                };
                 is_fenced |= is_in_reach || (is_own && may_return);
                 if is_own && !is_fenced {
                     // It cannot follow its own past, which a new session need not.
@@ -497,6 +500,7 @@ impl<W: Work> Session<W> {
     /// Has its requests run at once, or refused.
     pub fn stop_waiting(&mut self, peers: &mut Destinations<W>, now: Duration) {
         let made_by = now.saturating_sub(peers.config.wait_max / 2);
+        self.tell_untold(peers);
         self.withdraw(peers);
         for (peer, link) in peers.links() {
             for request in link.requests().filter(|request| request.session == self.id) {
@@ -509,6 +513,7 @@ impl<W: Work> Session<W> {
 
     /// Forgets its requests, but for its questions, which hold up nothing.
     pub fn forget_requests(&mut self, peers: &mut Destinations<W>, now: Duration) {
+        self.tell_untold(peers);
         self.withdraw(peers);
         self.queue.clear();
         let id = self.id;
@@ -523,7 +528,12 @@ impl<W: Work> Session<W> {
     /// None of its requests that has not started ever will.
     pub fn abandon(&mut self, peers: &mut Destinations<W>) {
         self.has_given_up = true;
+        self.tell_untold(peers);
         self.withdraw(peers);
+    }
+
+    fn tell_untold(&mut self, peers: &mut Destinations<W>) {
+        self.outcomes.extend(peers.fences.tell(self.id).map(|ticket| (ticket, Outcome::Failed(Failure::Uncertain))));
     }
 
     /// Has the replicas send back what they have not run. Nothing follows until all has landed.

@@ -353,7 +353,6 @@ impl Session {
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
             let mailbox = self.mailbox.get_or_insert_with(|| Arc::new(Mailbox::new(waker)));
             mailbox.set_wait_max(self.deadline.wait_max);
-            mailbox.set_asked_at(self.heard_at.unwrap_or(now.uptime));
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
@@ -364,6 +363,7 @@ impl Session {
             self.service.forwarder.post(Letter::Jobs(submission));
         }
         if let Some(mailbox) = &self.mailbox {
+            mailbox.set_asked_at(self.heard_at.unwrap_or(now.uptime));
             mailbox.set_limit(self.deadline.whole_pipeline().map(|_| self.deadline.due_at(now.uptime)));
         }
         self.replies.end_batch(self.waited_since);

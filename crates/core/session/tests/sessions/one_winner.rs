@@ -5,6 +5,7 @@ mod debts;
 mod doubts;
 mod far_restarts;
 mod late_copies;
+mod lost_answers;
 mod open_bugs;
 mod returns;
 mod several_tags;

@@ -9,6 +9,7 @@ use cellmesh_crdt::{CellId, Now, probe};
 use super::Router;
 use crate::asking::link::{LinkForwarder, Sent};
 use crate::asking::peers::{HERE, PeerIndex};
+use crate::asking::route::Own;
 use crate::asking::session::{Course, Request};
 use crate::asking::silence::{Silence, Stage};
 use crate::asking::standing::{Parting, Standing};
@@ -329,7 +330,11 @@ impl<W: Work> Router<W> {
             let later = later_writes.entry(request.session).or_default();
             if request.job.is_write {
                 probe!("session: a forwarded write is uncertain");
-                session.fail(&request, Failure::Uncertain);
+                let is_held = |at: &_| self.routes.list[self.routes.at(*at)].own == Own::Serves;
+                match request.may_wait && request.peer != HERE && request.job.positions.iter().any(is_held) {
+                    true => self.peers.fences.withhold(&request, request.made_at + self.peers.config.ask_interval / 2),
+                    false => session.fail(&request, Failure::Uncertain),
+                }
                 later.push(request);
             } else if request.is_question() || request.is_suspect || later.iter().any(|write| request.could_show(write))
             {

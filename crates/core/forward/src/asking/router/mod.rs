@@ -528,6 +528,9 @@ impl<W: Work> Router<W> {
     fn look(&mut self, now: Duration) {
         self.silent.clone().into_iter().for_each(|peer| self.advance_silence(peer, now));
         self.peers.fences.expire(now);
+        if self.peers.fences.has_untold() {
+            self.sessions.tell_due(&mut self.peers, now);
+        }
         self.ask_about_doubts(now);
         self.ask_unheard();
         if std::mem::take(&mut self.peers.fences.has_changed) {
@@ -571,6 +574,7 @@ impl<W: Work> Router<W> {
         !self.routes.checked.is_empty()
             || self.sessions.has_waiting()
             || !self.peers.fences.is_empty()
+            || self.peers.fences.has_untold()
             || !self.stopping.is_empty()
             || self.silences().any(|silence| silence.is_timed())
     }
