@@ -86,6 +86,7 @@ example: build $(VENV)/ready
 	$(VENV)/bin/python examples/blackout.py
 	$(VENV)/bin/python examples/relief.py
 	$(VENV)/bin/python examples/logistics.py
+	$(VENV)/bin/python examples/deliveries.py
 
 $(VENV)/ready: tests/clients/requirements.txt
 	@python3 -c 'import ensurepip' 2>/dev/null || $(call install,python3-venv)

@@ -37,6 +37,7 @@ from trials_retiring import retiring
 from trials_returns import bulk_return, convoy
 from trials_runbooks import mirrored, runbooks
 from trials_scripts import scripts
+from trials_sent import sent
 from trials_shared import scramble, throng
 from trials_sizes import sizes
 from trials_trims import late_claims, late_trims, trims
@@ -316,6 +317,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             restarts,
             mirrored,
             runbooks,
+            sent,
             scramble,
             throng,
         ),

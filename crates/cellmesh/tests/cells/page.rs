@@ -61,6 +61,28 @@ async fn with_280_cells_a_phone_opens_on_what_needs_attention_and_a_merge_is_plo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_ships_page_shows_what_is_still_to_send() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(1, 0).with(CellPlan::field("ship", ["{east}"])))).await?;
+    cluster.wait_for_reply("ship", "MSET {east}old 1 {east}kept 1", "OK").await?;
+    let tab = open(&cluster, "ship", PHONE).await?;
+    tab.wait_for_text("#unsent-summary", "All is sent.").await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    run_all(&cluster, "ship", [command!["DEL", "{east}old"], command!["SET", "{east}<img>", 1]]).await?;
+    tab.wait_for_text("#unsent-summary", "2 keys to send.").await?;
+    let keys = tab.text("#unsent-keys").await?;
+    assert!(keys.contains("{east}old") && keys.contains("{east}<img>") && !keys.contains("kept"), "{keys}");
+    run_all(&cluster, "ship", (0..1500).map(|key| command!["SET", format!("{{east}}{key}"), 1])).await?;
+    tab.wait_for_text("#unsent-summary", "keys to send. The first 100 are shown.").await?;
+    tab.wait_for_text("#unsent-summary", "At least 1,00").await?;
+    cluster.relay.heal();
+    tab.wait_for_text("#unsent-summary", "All is sent.").await?;
+
+    let tab = open(&cluster, "core-1", PHONE).await?;
+    assert_eq!(tab.evaluate("document.querySelector('#unsent').offsetHeight").await?, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_search_shows_every_conflict_with_its_value_also_at_a_dark_ship() -> Result<()> {
     let cluster = Cluster::start(with_pages(plan(1, 0).with(CellPlan::field("ship", ["{east}"])))).await?;
     cluster.relay.isolate("ship", Cut::Reset);

@@ -307,6 +307,12 @@ impl World {
 
     /// Loses power, half the time between a write to the log and its sync.
     pub fn crash(&mut self, index: usize) {
+        self.note_core_disk(index);
+        self.cells[index]
+            .process
+            .as_ref()
+            .map(|it| it.replica.synced())
+            .inspect(|it| self.forget_ticks(index, Some(*it)));
         let cell = &mut self.cells[index];
         let Some(process) = cell.process.take() else { return };
         cell.on_disk.reach.join(&process.replica.latest(&RING).0);
@@ -323,6 +329,7 @@ impl World {
     /// Crashes the cell if it runs, and starts it on this disk.
     pub fn start_on(&mut self, index: usize, disk: MemoryDisk) {
         self.crash(index);
+        self.forget_ticks(index, None);
         self.cells[index].disk = disk;
         self.start(index);
     }

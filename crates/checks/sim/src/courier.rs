@@ -14,7 +14,7 @@ const LIMITS: Limits = Limits { content_bytes: 1 << 20, units: 5 };
 
 impl World {
     /// One cell packs what both serve, and the other unpacks it.
-    pub(crate) fn carry(&mut self, from: usize, to: usize) {
+    pub fn carry(&mut self, from: usize, to: usize) {
         if self.cells[from].spec.tier != self.cells[to].spec.tier && self.pack_and_unpack(from, to).is_some() {
             self.follow_replica(from);
             self.follow_replica(to);
@@ -35,6 +35,7 @@ impl World {
         reader.raise_floor(&writer.floor_between(&Knowledge::default(), &known)).ok()?;
         for chunk in chunks(writer, &snapshot, (&spans, &Knowledge::default()), LIMITS) {
             let chunk = chunk.ok()?;
+            self.cells[from].is_core().then(|| reader.note_homed_in(&chunk.span, chunk.known()));
             reader.add_closings(&chunk.closings(&chunk.span)).ok()?;
             reader.settle().ok()?;
             let (snapshot, staged) = (reader.snapshot(&chunk.span).ok()?, reader.latest_with_staged(&chunk.span));

@@ -97,12 +97,15 @@ impl World {
                 process.unsaved.push((lsn, self.oracle.record(operation)));
             }
         }
-        if let Some(life) = key.change_of_life(amount).filter(|life| self.execute(cell, life).is_some()) {
+        let life = key.change_of_life(amount).and_then(|life| Some((self.execute(cell, &life)?.dot, life)));
+        if let Some((_, life)) = &life {
             self.trace(format_args!("{} {life}", self.cells[cell].spec.name));
         }
+        self.ticks.writes.entry(key.position).or_default().extend(dot.into_iter().chain(life.and_then(|(dot, _)| dot)));
         self.follow_replica(cell);
         if self.random.random_ratio(1, 3) {
             self.check_key(cell, key_index);
+            self.check_sent(cell, key_index);
         }
     }
 

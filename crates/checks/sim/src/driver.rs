@@ -162,6 +162,7 @@ impl World {
                 }
                 ReplicaEvent::Published => {
                     self.cells[cell].on_disk.durable = replica.published().knowledge;
+                    self.note_core_disk(cell);
                     self.wake_watchers(cell, true);
                 }
                 ReplicaEvent::Changed => {
@@ -330,6 +331,7 @@ impl World {
         if half == Half::Receive && self.happens(1, 4) && !self.keys.all.is_empty() {
             let key = self.random.random_range(0..self.keys.all.len());
             self.check_key(cell, key);
+            self.check_sent(cell, key);
         }
     }
 }

@@ -49,6 +49,7 @@ impl World {
         self.ask_everywhere();
         self.run_for(SETTLING);
         self.check_last_answers();
+        self.demand_all_sent();
         self.demand_quiet(work);
         self.demand(self.check_convergence());
     }

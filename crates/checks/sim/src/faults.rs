@@ -115,6 +115,7 @@ impl World {
     /// A write may go with a disk only if no replica that is to stay has it. Those on the new disk must arrive.
     fn swap_disk(&mut self, index: usize, Backup { disk, place, on_disk }: Backup) {
         self.crash(index);
+        self.forget_ticks(index, None);
         (self.clients.had_disk_loss, self.clients.disk_lost_at) = (true, Some(self.now));
         let lost = std::mem::replace(&mut self.cells[index].on_disk, on_disk);
         (self.cells[index].disk, self.cells[index].place) = (disk, place);

@@ -65,6 +65,7 @@ pub struct World {
     pub(crate) round_steps: u64,
     pub(crate) keys: Keys,
     pub(crate) clients: Clients,
+    pub(crate) ticks: crate::sent::Ticks,
     /// When each key was last added to, unless something was removed from it later. Only watched runs note it.
     pub(crate) last_saved_writes: BTreeMap<usize, Duration>,
     /// Whether faults have ended.
@@ -98,6 +99,7 @@ impl World {
             round_steps: 0,
             keys: Keys::new(0, 0),
             clients: Clients::default(),
+            ticks: Default::default(),
             last_saved_writes: BTreeMap::new(),
             is_healed: false,
             queue: BTreeMap::new(),

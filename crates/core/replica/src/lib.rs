@@ -12,7 +12,7 @@
 //!
 //! A key that has come in pieces, or a [`Carbon`], is merged by one more step, [`Replica::merge_staged`], and [`Replica::build_indexes`] is another.
 //!
-//! Locks are taken in this order: span, stage, closings, key shards, carbons, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
+//! Locks are taken in this order: span, stage, closings, unsent removals, key shards, carbons, homed, knowledge, vouchers, notes, removals, log tail, inlets, receipts.
 
 mod accept;
 mod bookings;
@@ -65,6 +65,7 @@ mod stage;
 mod store;
 mod stow;
 mod undo;
+mod unsent;
 mod upgrade;
 mod vouchers;
 mod waiters;

@@ -39,6 +39,10 @@ impl Note {
         put(&mut bytes, value);
         Self { name: name.into(), value: Some(bytes.into()) }
     }
+
+    pub(crate) fn write(&self, batch: &mut Batch) {
+        batch.set(Table::Meta, &row_key(&self.name), self.value.as_deref());
+    }
 }
 
 /// Names that differ within so many bytes are of different kinds.
@@ -89,9 +93,7 @@ impl Changed {
     }
 
     pub fn write(&self, batch: &mut Batch) {
-        for (_, Note { name, value }) in &self.notes {
-            batch.set(Table::Meta, &row_key(name), value.as_deref());
-        }
+        self.notes.iter().for_each(|(_, note)| note.write(batch));
     }
 }
 
@@ -278,10 +280,10 @@ impl Replica {
     }
 
     /// Saves notes that go before a merge, and so can ride on a commit as that does.
-    pub(crate) fn log_riding_notes(&self, notes: Vec<Note>) {
+    pub(crate) fn log_riding_notes(&self, notes: Vec<Note>) -> Lsn {
         let (mut unstored, mut tail) = (self.notes.lock(), self.log.lock_tail());
         tail.let_next_ride();
-        self.append_notes(&mut unstored, tail, notes);
+        self.append_notes(&mut unstored, tail, notes)
     }
 
     fn append_notes(&self, unstored: &mut UnstoredNotes, tail: crate::log::tail::LockedTail, notes: Vec<Note>) -> Lsn {

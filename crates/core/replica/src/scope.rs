@@ -251,6 +251,7 @@ impl Replica {
             .lsn;
         unstored_notes.record(notes, lsn);
         drop((unstored_notes, knowledge));
+        self.forget_homed(&Border::around(positions.clone()));
         self.forget_lost(&positions)?;
         Ok(lsn)
     }

@@ -135,6 +135,7 @@ impl Replica {
             return Ok(None);
         }
         let ended_lots = self.cache.stowage.take_ended();
+        let mut unsent = self.unsent.removals.lock();
         let mut shards = self.cache.lock_all();
         self.health.check_not_stopped()?;
         let (epoch, layout) = (shards[0].ledger.epoch, shards[0].ledger.layout.clone());
@@ -148,8 +149,11 @@ impl Replica {
         let mut tail = self.log.lock_tail();
         (tail.cut, tail.cut_bytes) = (lsn, take(&mut tail.dirty_bytes));
         drop((tail, notes, knowledge, shards));
+        let unsent_notes = unsent.as_mut().map(|unsent| unsent.end_epoch(&removals, lsn, self));
+        drop(unsent);
 
         let mut batch = self.cache.write_cut();
+        unsent_notes.iter().flatten().for_each(|note| note.write(&mut batch));
         self.show_watched_units(&batch).map_err(|error| self.health.read_failed(error))?;
         let notes = self.notes.lock().cut.clone();
         notes.write(&mut batch);

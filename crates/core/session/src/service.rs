@@ -129,6 +129,9 @@ impl Service {
             let held_by =
                 move |cell: &_| map.iter().flat_map(|it| it.ranges_of(cell)).map(|(it, _)| it.span()).collect();
             self.executor.ahead.set_holds(held_by);
+            if let Some(map) = view.map.as_ref().filter(|_| self.executor.is_field()) {
+                self.executor.replica.set_core_cells(map.cells().map(|cell| (cell.name(), cell.is_core())));
+            }
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)
             || (&old.paused, &old.paused_by) != (&view.paused, &view.paused_by)

@@ -41,6 +41,7 @@ pub struct Budget {
     /// The repairs that the driver has yet to hear of, and the number of all.
     repairs: Mutex<Vec<Repair>>,
     repair_count: AtomicUsize,
+    pub(crate) neighbors: crate::inquiry::Neighbors,
 }
 
 impl Budget {
@@ -70,6 +71,7 @@ impl Budget {
             downloads: Mutex::default(),
             repairs: Mutex::default(),
             repair_count: AtomicUsize::new(0),
+            neighbors: Default::default(),
         })
     }
 

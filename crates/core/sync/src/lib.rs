@@ -16,6 +16,7 @@ mod far_end;
 pub mod fetch;
 mod fingerprint;
 mod flow;
+mod inquiry;
 mod link;
 mod ration;
 mod receipts;

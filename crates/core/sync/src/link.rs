@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use crate::budget::Share;
 use crate::far_end::FarEnd;
 use crate::flow::{Flow, Gauge};
+use crate::inquiry::Inquiry;
 use crate::receipts::{self, Page, ReceiptSender, Refill};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
@@ -115,6 +116,7 @@ pub struct LinkSync {
     refill: Mutex<Refill>,
     receiver: Mutex<Receiver>,
     gauge: Mutex<Gauge>,
+    inquiry: Mutex<Inquiry>,
     feed: Feed,
 }
 
@@ -201,6 +203,7 @@ impl LinkSync {
             budget: budget.clone(),
             inbox: Mutex::default(),
             gauge: Mutex::default(),
+            inquiry: Mutex::new(Inquiry::new(&config, &budget.neighbors)),
             name,
             source,
             config,
@@ -287,9 +290,11 @@ impl LinkSync {
         drop(inbox);
         match half {
             _ if has_word => Urgency::High,
+            Half::Send if self.inquiry.lock().has_news() => Urgency::High,
             _ if self.config.is_from_field && self.peer.lock().unweighed.is_due() => Urgency::High,
             Half::Receive if self.peer.lock().is_waiting() => Urgency::High,
-            // Only the gauge and the count of receipts' copies follow confirmations.
+            // Only the gauge, the count of receipts' copies and what is homed follow confirmations.
+            Half::Send if self.is_uplink() => Urgency::Low,
             Half::Send if !self.config.is_in_core && (self.config.is_to_holder || !replica.has_receipts()) => {
                 Urgency::None
             }
@@ -328,6 +333,10 @@ impl LinkSync {
                 self.peer.lock().awaited_batches = batches;
                 return Ok(Half::Receive);
             }
+            Message::HomedWanted(actors) => {
+                return Ok(self.inquiry.lock().handle_question(actors).map(|()| Half::Send)?);
+            }
+            Message::Homed(known) => return Ok(self.inquiry.lock().handle_answer(&known).map(|()| Half::Send)?),
             Message::Shipment | Message::ShipAnew => return Err(Malformed("no cell ships its log").into()),
             Message::SoleCopy => return Ok(Half::Receive),
             Message::Receipts(page) => {
@@ -421,7 +430,7 @@ impl LinkSync {
         if receipts.is_holding() {
             sender.read_history(replica);
             sender.let_writers_go();
-            return Ok(self.judge_flow(receipts.resume(replica, path, now.uptime)?, path, now));
+            return Ok(self.end_sending(receipts.resume(replica, path, now.uptime)?, replica, path, now));
         }
         self.pass_on_hurry(&mut sender, replica);
         let events = {
@@ -436,7 +445,8 @@ impl LinkSync {
         let mut step =
             receipts.precede(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         self.refill_receipts(replica, path, now, &mut step)?;
-        Ok(self.judge_flow(Step { pending_changed: pending_changed || step.pending_changed, ..step }, path, now))
+        step.pending_changed |= pending_changed;
+        Ok(self.end_sending(step, replica, path, now))
     }
 
     fn pass_on_hurry(&self, sender: &mut Sender, replica: &Replica) {
@@ -456,9 +466,12 @@ impl LinkSync {
         refill.answer((replica, self.config.receipts_per_read), path, now.uptime, step)
     }
 
-    fn judge_flow(&self, mut step: Step, path: Path, now: Now) -> Step {
+    fn end_sending(&self, mut step: Step, replica: &Replica, path: Path, now: Now) -> Step {
         if self.config.is_in_core {
             self.gauge.lock().judge(&self.peer.lock(), path, now.uptime, &mut step);
+        } else {
+            self.note_copies(replica);
+            self.inquiry.lock().poll(replica, &self.budget.neighbors, || self.spans(), now.uptime, &mut step);
         }
         step
     }
@@ -507,7 +520,7 @@ impl LinkSync {
                 let step = step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime));
                 let mut step = step.transpose()?;
                 step.iter_mut().try_for_each(|step| self.refill_receipts(replica, path, now, step))?;
-                Ok(step.map(|step| self.judge_flow(step, path, now)))
+                Ok(step.map(|step| self.end_sending(step, replica, path, now)))
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         };
@@ -515,12 +528,14 @@ impl LinkSync {
         step
     }
 
-    /// Tells the replica what the peer has newly confirmed, for the cell's links to holders.
+    /// Tells the replica what the peer has newly confirmed, for the cell's links to holders and for `MESH SENT`.
     fn note_copies(&self, replica: &Replica) {
-        if !self.config.is_to_holder && replica.has_receipts() {
+        let has_receipts = !self.config.is_to_holder && replica.has_receipts();
+        if has_receipts || self.is_uplink() {
             let mut peer = self.peer.lock();
             if std::mem::take(&mut peer.has_risen) {
-                replica.note_copied(&peer.confirmed);
+                has_receipts.then(|| replica.note_copied(&peer.confirmed));
+                self.is_uplink().then(|| replica.note_homed(&peer.confirmed));
             }
         }
     }

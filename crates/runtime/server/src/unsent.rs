@@ -162,6 +162,8 @@ impl Search<'_> {
 impl Counter {
     fn look(&mut self, view: &Arc<View>) -> Result<Vec<(Span, u64)>, Refusal> {
         let dark = self.update_dark(view);
+        // A link that has just ended may have left this undone.
+        (!dark.is_empty()).then(|| self.storage.replica().save_homed());
         let (copied, replica) = (self.update_copied(view)?, self.storage.replica());
         let (known, mut counts) = (replica.published().knowledge, Vec::new());
         self.is_store_behind = false;

@@ -29,7 +29,7 @@ mod written;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Removal, Removals, Span, Vector};
+use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Removal, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::audit::Audit;
@@ -123,6 +123,16 @@ pub(crate) struct EpochRemovals {
 impl EpochRemovals {
     pub fn add(&mut self, removal: Removal) {
         self.marks.push(removal.into());
+    }
+
+    pub fn count(&self) -> usize {
+        self.marks.len()
+    }
+
+    /// The keys and dots of all but the first so many, and the writes whose removals have no names.
+    pub fn since(&self, count: usize) -> (impl Iterator<Item = ((Position, Blob), Dot)>, &Knowledge) {
+        let named = |mark: &Mark| Some(((mark.position, mark.name.as_ref()?.key.clone()), mark.dot));
+        (self.marks[count..].iter().filter_map(named), &self.floor)
     }
 
     /// Adds those of a merge over the span.

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
-use super::{acl, changes, error, fleet, keyword, once, quoted, transaction, voters};
+use super::{acl, changes, error, fleet, keyword, once, quoted, sent, transaction, voters};
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::settings::{Edit, check_field_cell, require_protocol};
@@ -32,6 +32,7 @@ STATUS | FLEET [ALL] | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
 CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
+SENT <key> [<key> ...] | UNSENT <cursor> [MATCH <pattern>] [COUNT <count>]
 READS MERGED|LOCAL|STRICT | QUERIES HELD|ALL
 ONCE <token> <command> [<arg> ...]
 FINAL DEL|HDEL|SREM|ZREM|EDGE.DEL <key> [<arg> ...]
@@ -84,6 +85,8 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
+        ("sent", keys @ [_, ..]) => sent::sent(session, keys)?,
+        ("unsent", [cursor, options @ ..]) => sent::unsent(session, cursor, options)?,
         ("reads", [mode]) => {
             session.ahead.mode = match &*keyword(mode) {
                 "merged" => ReadMode::Merged,
@@ -162,7 +165,7 @@ pub(super) fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
     session.service.executor.view.load().map.clone().ok_or(error("NOTREADY this cell has not heard the map yet"))
 }
 
-fn check_readable(session: &Session, key: &[u8]) -> Result<(), Reply> {
+pub(super) fn check_readable(session: &Session, key: &[u8]) -> Result<(), Reply> {
     session.user.iter().try_for_each(|user| user.check_key(key, true, false)).map_err(Reply::error)
 }
 

@@ -17,6 +17,7 @@ mod publish;
 mod redirect;
 mod scripts;
 mod search;
+mod sent;
 mod server;
 mod slow_log;
 mod subscribe;
@@ -168,7 +169,8 @@ impl Builtin {
         let categories = match (self.name, &*keyword(subcommand)) {
             (
                 "mesh",
-                "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes",
+                "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes"
+                | "sent" | "unsent",
             ) => ["read"; 2],
             ("mesh", "help" | "reads" | "queries" | "once" | "final") | ("acl", "whoami") => CONNECTION,
             ("client", "list" | "kill") => ADMIN,
@@ -191,9 +193,9 @@ impl Builtin {
     }
 
     fn is_about_keys(&self, subcommand: &[u8]) -> bool {
-        let is_one_of = |names: [&str; 4]| names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(subcommand));
+        let is_one_of = |names: [&str; 6]| names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(subcommand));
         ["read", "write"].contains(&self.categories[0])
-            || (self.name == "mesh" && is_one_of(["scan", "changes", "conflicts", "keyinfo"]))
+            || (self.name == "mesh" && is_one_of(["scan", "changes", "conflicts", "keyinfo", "sent", "unsent"]))
     }
 
     fn admit(&self, session: &Session, args: &[&[u8]]) -> Result<(), Reply> {

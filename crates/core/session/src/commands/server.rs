@@ -117,8 +117,8 @@ pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, R
 }
 
 /// The subcommands of `MESH` that name a key, each with its arity and the key's place.
-const MESH_KEYS: [(&str, i32, i64); 5] =
-    [("once", -4, 4), ("final", -4, 3), ("locate", 3, 2), ("keyinfo", 3, 2), ("conflicts", -2, 2)];
+const MESH_KEYS: [(&str, i32, i64); 6] =
+    [("sent", -3, 2), ("once", -4, 4), ("final", -4, 3), ("locate", 3, 2), ("keyinfo", 3, 2), ("conflicts", -2, 2)];
 
 /// One entry of `COMMAND INFO`.
 fn describe(name: &[u8]) -> Option<Reply> {
@@ -133,11 +133,12 @@ fn describe(name: &[u8]) -> Option<Reply> {
     }
     let builtin = Builtin::find(name)?;
     let subcommand = |&(name, arity, at): &(&str, i32, i64)| {
+        let keys = [at, if name == "sent" { -1 } else { at }, 1];
         let (action, lists) = (
             builtin.action(name.as_bytes()),
-            [key_specs([at, at, 1], (None, None), matches!(name, "once" | "final")), Vec::new()],
+            [key_specs(keys, (None, None), matches!(name, "once" | "final")), Vec::new()],
         );
-        entry(&format!("mesh|{name}"), arity, ["stale"], [at, at, 1], action, lists)
+        entry(&format!("mesh|{name}"), arity, ["stale"], keys, action, lists)
     };
     let subcommands = MESH_KEYS.iter().filter(|_| builtin.name == "mesh").map(subcommand).collect();
     let keys = if builtin.name == "watch" { [1, -1, 1] } else { [0; 3] };

@@ -5,7 +5,7 @@ use cellmesh_map::{Map, Stretch};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
-use crate::work::{Answered, Disks, Executor, Writes};
+use crate::work::{Answered, Copies, Disks, Executor, Writes};
 
 /// From this many entries on, those of ended runs are looked for each time that their number has doubled.
 const TIDIED_FROM: usize = 1_024;
@@ -27,7 +27,7 @@ pub(crate) struct OwnWrites {
 struct Entry {
     writer: CellId,
     sequence: u64,
-    copies: usize,
+    copies: Copies,
 }
 
 impl OwnWrites {
@@ -76,10 +76,10 @@ impl OwnWrites {
 
     #[inline]
     fn raise(&mut self, writer: &CellId, dot: Dot, stretch: Stretch) {
-        let new = || Entry { writer: writer.clone(), sequence: 0, copies: 0 };
+        let new = || Entry { writer: writer.clone(), sequence: 0, copies: Copies::NONE };
         let entry = self.entries.entry((stretch, dot.actor)).or_insert_with(new);
         if dot.sequence > entry.sequence {
-            (entry.sequence, entry.copies) = (dot.sequence, 0);
+            (entry.sequence, entry.copies) = (dot.sequence, Copies::NONE);
         }
     }
 
@@ -109,7 +109,7 @@ impl OwnWrites {
                 writer: entry.writer.clone(),
                 stretch: Stretch { start: range.stretch.start.max(whole.start), end: range.stretch.end.min(whole.end) },
                 last: Dot { actor, sequence: entry.sequence },
-                copies: if self.disks == *disks { entry.copies } else { 0 },
+                copies: if self.disks == *disks { entry.copies } else { Copies::NONE },
             })
         });
         // The map's order differs from run to run, and a simulated one must replay.

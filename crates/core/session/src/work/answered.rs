@@ -37,7 +37,33 @@ pub(crate) struct Writes {
     pub stretch: Stretch,
     pub last: Dot,
     /// How many other cells an earlier `WAIT` found to have them.
-    pub copies: usize,
+    pub copies: Copies,
+}
+
+/// Which cells a `WAIT` counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Counted {
+    All,
+    Homes,
+}
+
+/// How many cells have some writes, by either count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Copies {
+    pub all: usize,
+    pub homes: usize,
+}
+
+impl Copies {
+    pub const NONE: Self = Self { all: 0, homes: 0 };
+
+    pub fn of(self, counted: Counted) -> usize {
+        if counted == Counted::All { self.all } else { self.homes }
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        Self { all: self.all.max(other.all), homes: self.homes.max(other.homes) }
+    }
 }
 
 #[derive(Clone)]
@@ -51,7 +77,7 @@ struct Entry {
     /// Whether it has been written since the last call of [`Answered::close_idle`].
     is_busy: bool,
     /// How many other cells were found to have it all, on the present disks.
-    copies: usize,
+    copies: Copies,
 }
 
 #[derive(Default)]
@@ -81,7 +107,7 @@ pub(crate) struct Answered {
 
 impl Entry {
     fn new(writer: CellId, sequence: u64) -> Self {
-        Self { writer, sequence, is_unknown: false, opened: None, is_busy: false, copies: 0 }
+        Self { writer, sequence, is_unknown: false, opened: None, is_busy: false, copies: Copies::NONE }
     }
 
     fn last(&self, actor: Actor) -> Dot {
@@ -89,7 +115,7 @@ impl Entry {
     }
 
     fn raise(&mut self, sequence: u64) {
-        (self.sequence, self.is_busy, self.copies) = (sequence.max(self.sequence), true, 0);
+        (self.sequence, self.is_busy, self.copies) = (sequence.max(self.sequence), true, Copies::NONE);
     }
 }
 
@@ -206,26 +232,34 @@ impl Answered {
     }
 
     /// The writes that are not known to have this many copies, and the fewest copies of the rest, if there are any.
-    pub fn with_fewer_copies_than(&self, wanted: usize, map: &Map, disks: &Disks) -> (Vec<Writes>, Option<usize>) {
+    pub fn with_fewer_copies_than(
+        &self,
+        (wanted, counted): (usize, Counted),
+        map: &Map,
+        disks: &Disks,
+    ) -> (Vec<Writes>, Option<usize>) {
         let mut state = self.gather();
         if std::mem::replace(&mut state.disks, disks.clone()) != *disks {
-            state.entries.values_mut().for_each(|entry| entry.copies = 0);
+            state.entries.values_mut().for_each(|entry| entry.copies = Copies::NONE);
         }
         self.cut_by_ranges(&mut state, map);
-        let lacking = state.entries.iter().filter(|(_, entry)| entry.copies < wanted);
+        let lacking = state.entries.iter().filter(|(_, entry)| entry.copies.of(counted) < wanted);
         let writes = lacking.map(|(&(stretch, actor), entry)| Writes {
             writer: entry.writer.clone(),
             stretch,
             last: entry.last(actor),
             copies: entry.copies,
         });
-        (writes.collect(), state.entries.values().map(|entry| entry.copies).filter(|copies| *copies >= wanted).min())
+        (
+            writes.collect(),
+            state.entries.values().map(|entry| entry.copies.of(counted)).filter(|copies| *copies >= wanted).min(),
+        )
     }
 
     /// Gives each entry one list of replicas.
     fn cut_by_ranges(&self, state: &mut State, map: &Map) {
         let spans_ranges = |(stretch, _): &Place, entry: &mut Entry| {
-            entry.copies == 0 && map.range_at(stretch.start).stretch.end < stretch.end
+            entry.copies == Copies::NONE && map.range_at(stretch.start).stretch.end < stretch.end
         };
         let mut changed = Vec::new();
         for ((whole, actor), entry) in state.entries.extract_if(.., spans_ranges).collect_vec() {
@@ -242,7 +276,7 @@ impl Answered {
     }
 
     /// Keeps what a `WAIT` has found on these disks: how far the writes went, and how many copies they have.
-    pub fn confirm<'a>(&self, found: impl Iterator<Item = (&'a Writes, u64, usize)>, disks: &Disks) {
+    pub fn confirm<'a>(&self, found: impl Iterator<Item = (&'a Writes, u64, Copies)>, disks: &Disks) {
         let mut state = self.gather();
         if state.disks != *disks {
             return;
@@ -252,7 +286,7 @@ impl Answered {
             entry.is_unknown = false;
             let has_newer = entry.sequence > if last.sequence == UNKNOWN { sequence } else { last.sequence };
             if !has_newer {
-                (entry.sequence, entry.copies) = (sequence, copies.max(entry.copies));
+                (entry.sequence, entry.copies) = (sequence, copies.join(entry.copies));
             }
         }
     }

@@ -22,7 +22,7 @@ mod tokens;
 mod trial;
 mod watch;
 
-pub(crate) use answered::{Answered, Disks, Writes};
+pub(crate) use answered::{Answered, Copies, Counted, Disks, Writes};
 use cellmesh_ahead::Freshness;
 use cellmesh_crdt::{Blob, Position};
 use cellmesh_map::Stretch;

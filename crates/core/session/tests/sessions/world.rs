@@ -90,9 +90,15 @@ impl World {
 
     /// The same cells with cluster ports and their meshes, which link them, sync them and spread the map.
     pub fn meshed(copies: usize) -> Self {
+        Self::meshed_with(copies, Vec::new())
+    }
+
+    /// The same with more field cells.
+    pub fn meshed_with(copies: usize, more: Vec<CellSpec>) -> Self {
         let core = |name: &str| CellSpec { cluster_address: Some((name.into(), 1)), ..CellSpec::new(name, Tier::Core) };
         let mut specs = CORES.map(core).to_vec();
         specs.push(CellSpec { holds: vec!["{own}".parse().unwrap()], ..CellSpec::new(FIELD, Tier::Field) });
+        specs.extend(more);
         specs.iter_mut().for_each(|spec| spec.peer = Some(spec.name.to_string()));
         let limits =
             Limits { mesh: Some(Default::default()), delay_max: STEP, round_trip: STEP * 2, ..Limits::default() };

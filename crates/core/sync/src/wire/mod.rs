@@ -22,7 +22,7 @@ mod vectors;
 mod vouchers;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans, Vector, probe};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,11 @@ pub(crate) enum Message {
     SoleCopy,
     /// A batch whose first frames are bare, and have their keys and removals in these. Only a core cell sends it.
     BatchWithListings(Batch, #[serde(deserialize_with = "short_list")] Vec<Listing>),
+    /// Keep telling me what homes have of these actors' writes, in place of those that I last named. Each has the number
+    /// of links over which the question may still go. Only a field cell asks.
+    HomedWanted(Vector),
+    /// Homes have this on their disks.
+    Homed(#[serde(with = "Packed")] Knowledge),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

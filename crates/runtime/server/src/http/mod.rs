@@ -52,6 +52,7 @@ const SCRIPTS: [(&str, &str); 8] = [
     ("/parts.js", include_str!("page/parts.js")),
     ("/requests.js", include_str!("page/requests.js")),
     ("/ring.js", include_str!("page/ring.js")),
+    ("/unsent.js", include_str!("page/unsent.js")),
 ];
 
 pub(crate) struct Site {
@@ -112,12 +113,13 @@ async fn status(
     let fleet = visitor.ask_or_explain(&["MESH", "FLEET"]).await;
     let slots = visitor.ask_or_explain(&["MESH", "SLOTS"]).await;
     let hot_keys = visitor.ask_or_explain(&["MESH", "HOTKEYS"]).await;
+    let unsent = visitor.ask_or_explain(&["MESH", "UNSENT", "0"]).await;
     let (merge, now_ms) = (fleet.is_array().then(|| merge.lock().clone()), site.clock.now().unix_ms);
     let [reads, writes, _] = site.service.latencies().map(|(_, latencies)| latencies.by_doublings());
     let latencies =
         Vec::from_iter(reads.into_iter().zip(writes).map(|((end, reads), (_, writes))| (end, reads + writes)));
     Ok(Json(json!({
         "status": status, "fleet": fleet, "merge": merge, "slots": slots, "hot_keys": hot_keys, "latencies": latencies,
-        "now_ms": now_ms,
+        "unsent": unsent, "now_ms": now_ms,
     })))
 }

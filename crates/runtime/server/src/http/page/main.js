@@ -6,6 +6,7 @@ import { showMerge } from "./merge.js";
 import { ask, byId, bytes, data, duration, element, fill, refusal, table } from "./parts.js";
 import { showRequests } from "./requests.js";
 import { showRing } from "./ring.js";
+import { showUnsent } from "./unsent.js";
 
 const REFRESH_MS = 2000;
 // A hung cell leaves the request open, and so does a slow link. The page says so, and goes on waiting.
@@ -62,6 +63,7 @@ async function refresh(earlier) {
     showMerge(answer);
     showRequests(answer);
     showRing(answer);
+    showUnsent(answer);
     showHotKeys(answer.hot_keys);
     document.body.className = "";
     if (document.querySelector(".paused")) byId("state").append("; not updated where text is selected");

@@ -1,0 +1,170 @@
+//! Which keys of a field cell have changes that no home is known to have.
+//!
+//! A change is a dot, and is *homed* once the cell has heard that a home's disk has it: see [`homed`]. A key is sent if all
+//! its changes are. Nothing is kept for a write, since its versions carry its dot. A removal leaves no version, so the
+//! names of the keys with unsent ones are kept: see [`removals`].
+//!
+//! A version that was replaced needs no look. A home that has the write which replaced it has seen it too.
+
+mod homed;
+mod removals;
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Unit, Vector};
+use parking_lot::Mutex;
+
+use self::homed::{Hearing, Homed};
+pub(crate) use self::removals::UnsentRemovals;
+use crate::cache::Backing;
+use crate::cache::entry::Entry;
+use crate::store::row_key;
+use crate::{KeyPage, Positions, Refusal, Replica, Snapshot};
+
+#[derive(Default)]
+pub(crate) struct Unsent {
+    hearing: Mutex<Hearing>,
+    /// A core cell has none. It is locked before any key.
+    pub removals: Mutex<Option<UnsentRemovals>>,
+}
+
+impl Homed {
+    /// Whether a key has an unsent version. Of a large key it sees only the units that the store may lack.
+    fn lacks_some_of(&self, entry: &Entry, backing: &Backing) -> bool {
+        let known = self.known.pieces(&Border::around_key(entry.position, &entry.key));
+        let is_unsent = |unit: &Unit| {
+            let index = known.partition_point(|(piece, _)| piece.end.precedes(entry.position, &entry.key, &unit.name));
+            let mut versions = unit.parts.iter().flat_map(|part| &part.versions);
+            versions.any(|version| !self.is_of_core(version.dot.actor) && !known[index].1.has(version.dot))
+        };
+        let mut is_found = false;
+        entry.for_each_recent_unit(backing, |unit| is_found = is_found || is_unsent(unit));
+        is_found
+    }
+
+    /// What a snapshot would know in the span without its unsent changes.
+    fn part_of(&self, snapshot: &Snapshot, span: &Span) -> Knowledge {
+        let mut known = snapshot.knowledge().within(span);
+        for (piece, lacked) in self.lacked_of(&known).iter() {
+            let homed = self.known.least(piece);
+            for (piece, all) in known.pieces(piece) {
+                let lowered = lacked.dots().map(|dot| cellmesh_crdt::Dot { sequence: homed.get(dot.actor), ..dot });
+                known.set(piece, all.changed(lowered));
+            }
+        }
+        known
+    }
+}
+
+impl Replica {
+    /// Whether a home is known to have every change to the key, saved or not. It costs about what a read does.
+    ///
+    /// Before a client is told so, [`Self::save_homed`] must have saved why.
+    pub fn is_sent(&self, key: &[u8]) -> Result<bool, Refusal> {
+        self.health.check_readable()?;
+        let (position, homed) = (Position::of(key), self.homed_now());
+        let mut shard = self.cache.lock(position);
+        let opened = shard.open_raw(&self.cache, position, key, None);
+        let (entry, ledger) = opened.map_err(|error| self.health.read_failed(error))?;
+        let has_unsent_version = homed.lacks_some_of(entry, &self.cache.backing);
+        let stored = entry.is_split().then(|| self.stored.lock().clone());
+        ledger.account(entry);
+        drop(shard);
+        // A removal that comes between the two looks takes its version from the first, so it must show in the second.
+        let span = Border::around_key(position, key);
+        if has_unsent_version || self.has_unsent_among(&span, &homed, |list| list.of_key(position, key)) {
+            return Ok(false);
+        }
+        let Some(snapshot) = stored.map(|stored| self.snapshot_of(stored)) else { return Ok(true) };
+        Ok(snapshot.changed_keys(&span, &homed.part_of(&snapshot, &span), 1)?.keys.is_empty())
+    }
+
+    /// Whether a home is known to have all of these writes in the span that this cell has not merged.
+    pub fn is_homed_beyond_own(&self, span: &Span, writes: &Vector) -> bool {
+        let (writes, own) = (Knowledge::from(vec![(span.clone(), writes.clone())]), self.latest(span).0);
+        self.homed_now().lacked_of(&writes.beyond(&own)).is_empty()
+    }
+
+    /// About `count` keys from the start of the range. Among them is each that [is not sent](Self::is_sent) there, unless
+    /// its [name was forgotten](Self::has_forgotten_unsent). Its cost follows what is unsent, and not what the range holds.
+    pub fn unsent_candidates(&self, positions: Positions, count: usize) -> Result<KeyPage, Refusal> {
+        let (homed, span) = (self.homed_now(), Border::around(positions.clone()));
+        let owed = homed.lacked_of(&self.latest(&span).0).spans();
+        let mut page = Page { keys: BTreeSet::new(), last: *positions.end(), count: count.max(1) };
+        if !owed.is_empty() {
+            // A key moves from the cache or a bundle to the store, and a removal takes it from any of them.
+            self.add_unstored(&mut page, &positions, (&homed, &owed))?;
+            page.add_stored(&self.stored_snapshot(&span)?, *positions.start(), &homed)?;
+            self.with_unsent_removals(|removals| {
+                _ = removals.keys_from(*positions.start(), &homed).try_for_each(|(at, key)| page.add(*at, key));
+            });
+        }
+        page.trim();
+        let next = (page.last < *positions.end()).then(|| Position(page.last.0 + 1));
+        Ok(KeyPage { keys: page.keys.into_iter().collect(), next })
+    }
+
+    /// Whether the span has unsent removals whose keys' names are not known.
+    pub fn has_forgotten_unsent(&self, span: &Span) -> bool {
+        self.has_unsent_among(span, &self.homed_now(), |list| list.forgotten(span))
+    }
+
+    /// Whether some of these removals in the span are unsent. The list may still have those of a range that was dropped.
+    fn has_unsent_among(&self, span: &Span, homed: &Homed, pick: impl FnOnce(&UnsentRemovals) -> Knowledge) -> bool {
+        let removals = homed.lacked_of(&self.with_unsent_removals(pick));
+        !removals.is_empty() && !homed.lacked_of(&removals.meet(&self.latest(span).0)).is_empty()
+    }
+
+    fn add_unstored(&self, page: &mut Page, positions: &Positions, of: (&Homed, &Spans)) -> Result<(), Refusal> {
+        let (homed, owed) = of;
+        let is_owed = |position: Position| owed.overlaps(&Border::around(position..=position));
+        self.cache.for_each_unstored(positions, |entry| {
+            if entry.position <= page.last && is_owed(entry.position) && homed.lacks_some_of(entry, &self.cache.backing)
+            {
+                _ = page.add(entry.position, &entry.key);
+            }
+        });
+        let scanned = self.cache.bundles.scan(positions, |row, _| {
+            let row_key::Parsed { position, key, .. } = row_key::parse(row)?;
+            Ok(if is_owed(position) { page.add(position, &key) } else { ControlFlow::Continue(()) })
+        });
+        scanned.map(drop).map_err(|error| self.health.read_failed(error))
+    }
+}
+
+/// The first keys of several lists. Keys at one position always share a page.
+struct Page {
+    keys: BTreeSet<(Position, Blob)>,
+    /// It has all keys up to here.
+    last: Position,
+    count: usize,
+}
+
+impl Page {
+    /// Breaks if the key lies beyond the page.
+    fn add(&mut self, position: Position, key: &Blob) -> ControlFlow<()> {
+        if position <= self.last && self.keys.insert((position, key.clone())) && self.keys.len() / 2 > self.count {
+            self.trim();
+        }
+        if position <= self.last { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    }
+
+    fn trim(&mut self) {
+        self.last = self.keys.iter().nth(self.count - 1).map_or(self.last, |(position, _)| self.last.min(*position));
+        self.keys.retain(|(position, _)| *position <= self.last);
+    }
+
+    fn add_stored(&mut self, snapshot: &Snapshot, first: Position, homed: &Homed) -> Result<(), Refusal> {
+        let span = Border::around(first..=self.last);
+        let known = homed.part_of(snapshot, &span);
+        let mut changed = snapshot.changed_keys(&span, &known, self.count)?;
+        if let Some(last) = changed.end.position().filter(|_| changed.end < span.end) {
+            let rest = changed.end..Border::after(last);
+            changed.keys.extend(snapshot.changed_keys(&rest, &known, usize::MAX)?.keys);
+            self.last = last;
+        }
+        _ = changed.keys.iter().try_for_each(|(position, key)| self.add(*position, key));
+        Ok(())
+    }
+}
