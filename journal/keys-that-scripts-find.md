@@ -9,6 +9,13 @@ A script learns some of its keys only as it runs. Sessions, fences, reading ahea
 - **Widening.** A key beyond the reach sends the script back, with the rest of its flight. It comes again with that tag, and the next time with all that its session cannot have passed it on. Nothing follows a script in its flight but to the same replica.
 - **Glimpses.** A try that meets a key which it has not locked takes that key's shard if it is free, and goes on with the real value. It is always undone, so it need pass no gate.
 
+## A script that declares no key
+
+Django Channels sends one before each receive. It ran only at a cell that holds everything: its first try there found a key, and the job was then placed by that.
+Widening that path would have left out transactions, which are placed by their other keys, and tokens, whose receipts are looked for before any key is found.
+So the client's cell now runs such a program with no key locked, up to its first data command, and the script carries that key as a step of its own. From there on it is a script with a declared key.
+That costs one more start of Lua, and runs twice a script that calls something and never uses a key. The older path stays for cells that have not heard of the upgrade's finish.
+
 ## What was not chosen
 
 - Waiting for a whole tag's need at the home. Behind a backlog that is the whole backlog, where a found key takes one fetch.

@@ -264,6 +264,8 @@ pub(crate) enum Step {
     Claim(Ticket),
     /// From protocol 8 on, and with no reply: the client's cell knows that a program publishes, though no text says so.
     Publishes,
+    /// From protocol 8 on, and with no reply: the first key of a program that declares none. It counts as declared.
+    FirstKey(Blob),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

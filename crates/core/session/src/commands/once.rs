@@ -25,6 +25,8 @@ use crate::work::{Attempt, Binding, PassedOn, Recalled, Sent, Token, Tokens, Wor
 /// A longer reply is kept only by the cell that has made it.
 const PASSED_ON_BYTES_MAX: usize = 1 << 20;
 
+pub(super) const NOT_FOR_TOKENS: Reply = error("ERR MESH ONCE takes a data command, a script with keys, or EXEC");
+
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
     let name = call.first().ok_or_else(|| wrong_arity("mesh|once"))?;
@@ -35,13 +37,11 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if session.transaction.is_some() {
         return Err(transaction::refuse(session, error("ERR in a transaction, only EXEC takes a token")));
     }
-    if let Some(builtin) = Builtin::find(name).filter(|builtin| builtin.runs_script() && !builtin.keys(call).is_empty())
-    {
+    if let Some(builtin) = Builtin::find(name).filter(|builtin| builtin.runs_script()) {
         builtin.admit(session, call)?;
         return super::scripts::eval(session, builtin.name, &call[1..], Some(admit_token(session, token)?), now);
     }
-    let command =
-        Command::find(name).ok_or(error("ERR MESH ONCE takes a data command, a script with keys, or EXEC"))?;
+    let command = Command::find(name).ok_or(NOT_FOR_TOKENS)?;
     if !command.is_write {
         return Ok(session.run_data(command, call, now));
     }

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use super::{Builtin, Transaction, error, integer, keyword, transaction, unknown_subcommand};
 use crate::connection::{Next, Session};
-use crate::work::{Executor, Program, Token};
+use crate::work::{Executor, FirstKey, Program, Token};
 
 const SOURCE_BYTES_MAX: usize = 4 << 20;
 const LIBRARY_BYTES_MAX: usize = 32 << 20;
@@ -102,7 +102,7 @@ impl ByDigest {
             match source_for_repeat(executor, args[0], token, &keys) {
                 // That leaves the token unused.
                 Err(reply) if reply == NO_SCRIPT && !transaction.is_write() => break,
-                source => transaction.restore_program(*index, name, program(session, name, source?, args)?),
+                source => transaction.restore_program(*index, name, program(session, (name, source?), args, now)?),
             }
         }
         Ok(())
@@ -174,12 +174,30 @@ fn source(executor: &Executor, name: &str, args: &[&[u8]], token: Option<&Token>
     }
 }
 
-fn program(session: &Session, name: &str, source: Blob, args: &[&[u8]]) -> Result<Program, Reply> {
+fn program(
+    session: &Session,
+    (name, source): (&str, Blob),
+    args: &[&[u8]],
+    now: Now,
+) -> Result<(Program, Option<FirstKey>), Reply> {
     let (keys, rest) = keys_and_rest(args)?;
     let is_write = !name.ends_with("_ro") && !cellmesh_script::is_read_only(&source);
     let user = session.admit_keys(keys, is_write)?;
     let [keys, args] = [keys, rest].map(|words| words.iter().map(|&word| Blob::new(word)).collect());
-    Ok(Program { source, keys, args, is_write, user: user.name.clone(), rules: user.limits() })
+    let program = Program { source, keys, args, is_write, user: user.name.clone(), rules: user.limits() };
+    match program.first_key(&session.service.executor, now) {
+        Ok(first) => Ok((program, first)),
+        // It fails again at `EXEC`, and so undoes its transaction.
+        Err(_) if session.transaction.is_some() => Ok((program, None)),
+        Err(failure) => Err(Reply::error(failure)),
+    }
+}
+
+/// The first key of a script that declares none. `call` starts with the command's name.
+pub(super) fn first_key(session: &Session, builtin: &Builtin, call: &[&[u8]], now: Now) -> Option<Blob> {
+    builtin.admit(session, call).ok()?;
+    let source = source(&session.service.executor, builtin.name, &call[1..], None, now).ok()?;
+    Some(program(session, (builtin.name, source), &call[1..], now).ok()?.1?.name)
 }
 
 /// Runs the command with this name, or queues it in a transaction.
@@ -191,12 +209,12 @@ pub(super) fn eval(
     now: Now,
 ) -> Result<Next, Reply> {
     let source = source(&session.service.executor, name, args, token.as_ref(), now);
-    let program = source.and_then(|source| program(session, name, source, args));
+    let program = source.and_then(|source| program(session, (name, source), args, now));
     if session.transaction.is_some() {
         return Ok(Next::Reply(match program {
             Ok(program) => transaction::queue(session, |transaction| {
                 if name.starts_with("evalsha") {
-                    transaction.by_digest.loaded.insert(args[0].into(), program.source.clone());
+                    transaction.by_digest.loaded.insert(args[0].into(), program.0.source.clone());
                 }
                 transaction.queue_program(name, program);
             }),
@@ -213,7 +231,10 @@ pub(super) fn eval(
             Err(reply) => transaction::queue_reply(session, &reply),
         }));
     }
-    let mut alone = Transaction::default();
-    alone.add_program(program?);
+    let (mut alone, program) = (Transaction::default(), program?);
+    if token.is_some() && program.0.keys.is_empty() && program.1.is_none() {
+        return Err(super::once::NOT_FOR_TOKENS);
+    }
+    alone.add_program(program);
     Ok(alone.start(session, false, token, now).unwrap_or(Next::Later))
 }

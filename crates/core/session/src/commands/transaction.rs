@@ -14,7 +14,9 @@ use crate::access::User;
 use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job, Table, is_sum};
 use crate::work::plain_text::names_its_keys;
-use crate::work::{Attempt, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request};
+use crate::work::{
+    Attempt, FOREIGN_KEY, FirstKey, Program, Script, Sighting, Step, Token, Work, encode_reply, encode_request,
+};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
 /// A longer transaction may take seconds, in which its client hears nothing and sends it again.
@@ -35,6 +37,8 @@ pub(crate) struct Transaction {
     /// Whether it has a write that would add more if it ran again.
     is_additive: bool,
     has_count: bool,
+    /// How many of its positions are of first keys that another run of their programs may not name.
+    unsteady_count: usize,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -91,7 +95,7 @@ impl Transaction {
     }
 
     /// Adds a program that will run later, for the command with this name.
-    pub(super) fn queue_program(&mut self, command: &str, program: Program) {
+    pub(super) fn queue_program(&mut self, command: &str, program: (Program, Option<FirstKey>)) {
         self.script_commands.insert(command.into());
         self.add_program(program);
     }
@@ -105,7 +109,7 @@ impl Transaction {
     }
 
     /// Puts a program in the place of such a reply.
-    pub(super) fn restore_program(&mut self, index: usize, command: &str, program: Program) {
+    pub(super) fn restore_program(&mut self, index: usize, command: &str, program: (Program, Option<FirstKey>)) {
         self.queue_program(command, program);
         self.steps.swap_remove(index);
     }
@@ -124,23 +128,23 @@ impl Transaction {
                 program.keys.iter().try_for_each(|key| user.check_key(key, true, program.is_write))
             }
             Step::Publish(publication, _) => publication.check(user),
-            Step::Answered(_)
-            | Step::Watch(_)
-            | Step::Reach(_)
-            | Step::Insist
-            | Step::After(_)
-            | Step::Claim(_)
-            | Step::Publishes => Ok(()),
+            Step::Answered(_) | Step::Watch(_) | Step::Reach(_) | Step::Insist => Ok(()),
+            Step::After(_) | Step::Claim(_) | Step::Publishes | Step::FirstKey(_) => Ok(()),
         })
     }
 
-    pub(super) fn add_program(&mut self, program: Program) {
-        self.positions.extend(program.keys.iter().map(|key| Position::of(key)));
-        self.decide_at(program.keys.first().map(Blob::as_ref).filter(|_| program.is_write));
+    pub(super) fn add_program(&mut self, (program, first): (Program, Option<FirstKey>)) {
+        let keys = first.as_ref().map_or(&program.keys[..], |first| std::slice::from_ref(&first.name));
+        self.positions.extend(keys.iter().map(|key| Position::of(key)));
+        self.decide_at(keys.first().map(Blob::as_ref).filter(|_| program.is_write));
         self.is_write |= program.is_write;
         self.is_additive |= program.is_write;
-        self.read_keys.extend_from_slice(&program.keys);
-        self.looks_at_keys |= !program.keys.is_empty();
+        self.read_keys.extend_from_slice(keys);
+        self.looks_at_keys |= !keys.is_empty();
+        if let Some(FirstKey { name, is_steady }) = first {
+            self.unsteady_count += usize::from(!is_steady);
+            self.add(Step::FirstKey(name));
+        }
         self.add(Step::Program(program.into()));
     }
 
@@ -249,6 +253,10 @@ impl Transaction {
         }
         // As with a single read, a token does nothing here.
         let token = token.filter(|_| self.is_write);
+        // A repeat could go to another key's replica, which has no receipt.
+        if token.is_some() && self.unsteady_count > 0 && self.unsteady_count == self.positions.len() {
+            return Ok(Reply::error(FOREIGN_KEY).into());
+        }
         if self.has_program() {
             // One that names no key decides where the transaction's first key is.
             let may_write = self.steps.iter().any(|step| matches!(step, Step::Program(it) if it.is_write));

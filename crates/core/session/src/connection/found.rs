@@ -34,7 +34,8 @@ impl Session {
         }
     }
 
-    /// Makes a script that names no key go where it would if it had named the first ones that it has found.
+    /// Makes a script go where it would if it had named the first keys that it has found. That is for one whose
+    /// [first key](crate::work::Program::first_key) was not known beforehand.
     pub(super) fn place(&self, job: &mut Job, found: &[Position]) -> Result<(), Failure> {
         let Work::Script(script) = &mut job.work else { unreachable!("only a script finds keys") };
         script.decided_at = self.service.executor.decided_at(found, self.ahead.mode).filter(|_| job.is_write);

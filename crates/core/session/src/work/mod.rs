@@ -33,7 +33,7 @@ pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use claims::{Claim, Claims, Taken};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use parking::{Attendant, Parking};
-pub(crate) use programs::Program;
+pub(crate) use programs::{FirstKey, Program};
 pub(crate) use reach::{FOREIGN_KEY, Gate};
 pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 pub(crate) use search::{Found, Patterns, Scope, Search, positions_of, stretches_of, too_large, too_slow};
@@ -168,7 +168,15 @@ impl Script {
 
     /// The keys that it names outside of data commands.
     fn other_keys(&self) -> impl Iterator<Item = &Blob> {
+        self.declared_keys().chain(self.first_keys())
+    }
+
+    fn declared_keys(&self) -> impl Iterator<Item = &Blob> {
         self.watched_keys().chain(self.programs().flat_map(|program| &program.keys))
+    }
+
+    fn first_keys(&self) -> impl Iterator<Item = &Blob> {
+        self.steps.iter().filter_map(|step| if let Step::FirstKey(key) = step { Some(key) } else { None })
     }
 
     /// A hash of its data commands and programs, whatever the case of their names.
@@ -205,9 +213,17 @@ impl Step {
         if let Self::Command(request) = self { Some(request) } else { None }
     }
 
+    /// Whether it runs, and does not just say how the others do.
+    fn has_reply(&self) -> bool {
+        !matches!(
+            self,
+            Self::Reach(_) | Self::Insist | Self::After(_) | Self::Claim(_) | Self::Publishes | Self::FirstKey(_)
+        )
+    }
+
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) => bytes.len(),
+            Self::Command(bytes) | Self::Answered(bytes) | Self::Watch(bytes) | Self::FirstKey(bytes) => bytes.len(),
             Self::Program(program) => program.bytes(),
             Self::Publish(publication, _) => publication.bytes(),
             Self::After(precedent) => precedent.key.len(),

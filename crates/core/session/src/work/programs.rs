@@ -8,8 +8,9 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Key, Now, Position};
-use cellmesh_replica::Notes;
+use cellmesh_replica::{Access, Notes};
 use cellmesh_resp::Reply;
 use cellmesh_script::{Halt, Host};
 use cellmesh_types::Command;
@@ -62,7 +63,38 @@ struct Surroundings<'a, 'b, 'c, 'd> {
     unwinding: Option<Box<dyn Any + Send>>,
 }
 
+/// The first key that a program uses, if it declares none.
+#[derive(Debug)]
+pub(crate) struct FirstKey {
+    pub name: Blob,
+    /// Whether the program names the same one each time.
+    pub is_steady: bool,
+}
+
 impl Program {
+    /// Runs a program that declares no key up to its first command on one. Nothing is kept of that, nor published.
+    ///
+    /// The error is that of a program which runs out of time or memory before.
+    pub fn first_key(&self, executor: &Executor, now: Now) -> Result<Option<FirstKey>, String> {
+        let has = |word: &str| self.source.windows(word.len()).any(|part| part == word.as_bytes());
+        if !self.keys.is_empty() || !has("call") || !executor.replica.allows(V8) {
+            return Ok(None);
+        }
+        let mut trial = Trial::default();
+        loop {
+            let (at, program_bytes) = ((executor, executor.own_caller(0)), trial.program_bytes);
+            // A cell that has no room for it now says so when the program is run.
+            _ = executor.replica.execute(&[], Access::Read, now, |_, notes| {
+                self.run(at, (&mut Locked::default(), notes), &mut trial, now)
+            });
+            if trial.failure.is_some() || trial.program_bytes == program_bytes {
+                let is_steady = !trial.has_read_time && !has("random");
+                let first = trial.undeclared.into_iter().next().map(|name| FirstKey { name, is_steady });
+                return trial.failure.map_or(Ok(first), Err);
+            }
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.source.len() + self.keys.iter().chain(&self.args).map(|word| word.len() + size_of::<Blob>()).sum::<usize>()
     }
@@ -147,8 +179,10 @@ impl Surroundings<'_, '_, '_, '_> {
 
     fn may_use(&self, key: &[u8]) -> bool {
         let tag = Position::of(key).tag_range();
+        let declared =
+            if self.program.keys.is_empty() { self.trial.first_keys.as_ref() } else { Some(&self.program.keys) };
         self.executor.serves_everything()
-            || self.program.keys.iter().any(|declared| tag.contains(&Position::of(declared)))
+            || declared.is_none_or(|keys| keys.iter().any(|declared| tag.contains(&Position::of(declared))))
     }
 
     /// No stream makes an id twice. So a later try asks for the id of the last, since the program may have named keys by it.

@@ -72,6 +72,8 @@ impl Drop for Turn<'_> {
 pub(super) struct Trial {
     /// The further keys that programs have turned out to need.
     pub undeclared: Vec<Blob>,
+    /// What counts as declared for the programs that declare no key, or none if they are only run to find that.
+    pub first_keys: Option<Vec<Blob>>,
     /// The uptime by which its programs must end, over all tries.
     pub ends_at: Option<Duration>,
     /// The error, if a program was undone for good.
@@ -203,7 +205,13 @@ impl Trial {
         now: Now,
     ) -> Option<Reply> {
         Some(match step {
-            Step::Command(_) | Step::Reach(_) | Step::Insist | Step::After(_) | Step::Claim(_) | Step::Publishes => {
+            Step::Command(_)
+            | Step::Reach(_)
+            | Step::Insist
+            | Step::After(_)
+            | Step::Claim(_)
+            | Step::Publishes
+            | Step::FirstKey(_) => {
                 unreachable!("the executor sees to those")
             }
             Step::Answered(reply) => parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply),
@@ -235,6 +243,7 @@ impl Executor {
             trial.changes.push((key.clone(), self.replica.execute(&[key], Access::Browse, now, |_, _| ())?.lsn));
         }
         trial.changes.sort();
+        trial.first_keys = Some(script.first_keys().cloned().collect());
         trial.program_count = script.programs().count();
         script
             .other_keys()

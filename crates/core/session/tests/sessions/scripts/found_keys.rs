@@ -24,11 +24,6 @@ enum Form {
 const FORMS: [Form; 4] = [Form::ItsKey, Form::ItsTag, Form::OtherTag, Form::Nothing];
 
 impl Form {
-    /// The cells at which it may be used. A script with no key runs at its client's, which must hold everything.
-    fn cells(self) -> &'static [&'static str] {
-        if self == Self::Nothing { &CORES } else { &CELLS }
-    }
-
     /// A script that runs this command, whose key has a tag.
     fn wrap(self, command: &str) -> String {
         let key = command.split(' ').nth(1).unwrap();
@@ -49,9 +44,7 @@ impl Form {
 #[test]
 fn a_session_and_its_scripts_see_each_others_writes_in_order() {
     let mut world = World::meshed(3);
-    for (form, cell, tag, is_piped) in
-        iproduct!(FORMS, CELLS, 0..4, [false, true]).filter(|it| it.0.cells().contains(&it.1))
-    {
+    for (form, cell, tag, is_piped) in iproduct!(FORMS, CELLS, 0..4, [false, true]) {
         let (client, key) = (world.connect(cell), format!("{{{tag}}}{form:?}{cell}{is_piped}"));
         let commands = [
             format!("APPEND {key} a"),
@@ -78,7 +71,7 @@ fn a_session_and_its_scripts_see_each_others_writes_in_order() {
 fn a_lock_has_one_winner() {
     let mut world = World::meshed(3);
     for (form, tag) in iproduct!(FORMS, 0..6) {
-        let clients = form.cells().iter().map(|cell| world.connect(cell)).collect_vec();
+        let clients = CELLS.iter().map(|cell| world.connect(cell)).collect_vec();
         clients.iter().for_each(|client| world.send(*client, &form.wrap(&format!("SETNX {{{tag}}}{form:?} 1"))));
         let replies = clients.iter().map(|client| world.receive(*client, 1)).sorted().join("");
         assert_eq!(replies.trim_start_matches('0'), "1", "{form:?}");
@@ -162,6 +155,44 @@ fn a_forwarded_script_may_not_use_a_key_that_its_ship_holds() {
         world.run_at(FIELD, &format!("{}; GET {{own}}k", Form::OtherTag.wrap("SET {own}k 1"))),
         "-CROSSSLOT; nil"
     );
+}
+
+/// Its first key is the second argument. The first is a channel, to which it publishes before.
+const UNDECLARED: &str =
+    "\"redis.call('PUBLISH', ARGV[1], 'x') local n for i = 2, #ARGV do n = redis.call('INCR', ARGV[i]) end return n\"";
+
+#[test]
+fn a_script_that_declares_no_key_runs_at_any_cell_as_if_it_had_declared_its_first() {
+    let mut world = World::meshed(1);
+    let (listener, script) = (world.connect("a"), format!("EVAL {UNDECLARED} 0 news"));
+    world.run(listener, "SUBSCRIBE news");
+    for (cell, tag) in iproduct!(CELLS, ["{own}", "{0}", "{1}", "{2}", "{3}"]) {
+        let (key, other) = (format!("{tag}{cell}"), format!("{tag}{cell}:other"));
+        let commands = [
+            (format!("INCR {key}; {script} {key}; GET {key}"), "1; 2; 2"),
+            (format!("{script} {key} {other}"), "1"),
+            (format!("{script} {key} {{far}}k; GET {key}"), "-CROSSSLOT; 3"),
+            (format!("MULTI; INCR {other}; {script} {key}; EXEC"), "OK; QUEUED; QUEUED; [2 4]"),
+            (format!("MESH ONCE {key} {script} {key}; MESH ONCE {key} {script} {key}; GET {key}"), "5; 5; 5"),
+        ];
+        for (commands, replies) in commands {
+            assert_eq!(world.run_at(cell, &commands), replies, "{commands} at {cell}");
+        }
+        world.pass(SECOND);
+        assert_eq!(world.take(listener), ["[message news x]"; 4].join("; "), "{key}");
+    }
+    world.cut(FIELD, &CORES);
+    world.pass(15 * SECOND);
+    assert_eq!(world.run_at(FIELD, &format!("{script} {{own}}a {{own}}b; {script} {{0}}k")), "1; -NOREPLICA");
+}
+
+#[test]
+fn a_token_is_refused_to_a_script_whose_first_key_may_differ_in_a_repeat() {
+    let mut world = World::meshed(1);
+    for name in ["redis.call('TIME')[2]", "math.random(9)"] {
+        let script = format!("EVAL \"return redis.call('SET', '{{0}}' .. {name}, 1)\" 0");
+        assert_eq!(world.run_at(FIELD, &format!("MESH ONCE t {script}; {script}")), "-CROSSSLOT; OK");
+    }
 }
 
 #[test]
