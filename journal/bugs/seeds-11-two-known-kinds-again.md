@@ -36,4 +36,4 @@ After the minute **every key has the same value at all replicas**. In the range 
 No ranges are joined in the run. The seed passes on the older build, where its timing differs.
 **Guessed:** that this is chance, and that no change since has slowed such links. We did not bisect, nor trace which frames the last dot waited behind.
 
-**Test.** `the_replicas_agree_within_a_minute_in_seed_52003691` in `seeds` is expected to fail. Any change of timing can bring it under the minute, so its passing would show no fix.
+**Test.** Any change of timing can bring it under the minute, and the notes of `MESH SENT` did, which is no fix. So its test is gone. `the_replicas_agree_within_a_minute_in_seed_1577001643` in `seeds` is of the same kind, and is expected to fail.

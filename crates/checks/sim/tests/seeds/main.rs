@@ -280,13 +280,6 @@ fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
     }
 }
 
-/// seeds-11: its links carry one item for each round trip, and the replicas agree after 69 s.
-#[test]
-#[should_panic(expected = "no convergence: the replicas know different things")]
-fn the_replicas_agree_within_a_minute_in_seed_52003691() {
-    run(&Script::from_seed(52_003_691), false).unwrap();
-}
-
 /// Its links carry one item for each round trip, which no real cell's do. See `journal/bugs/seeds-6-moves-that-never-end.md`.
 #[test]
 #[should_panic(expected = "no convergence: the replicas know different things")]

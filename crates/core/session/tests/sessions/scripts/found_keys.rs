@@ -183,7 +183,7 @@ fn a_script_that_declares_no_key_runs_at_any_cell_as_if_it_had_declared_its_firs
     }
     world.cut(FIELD, &CORES);
     world.pass(15 * SECOND);
-    assert_eq!(world.run_at(FIELD, &format!("{script} {{own}}a {{own}}b; {script} {{0}}k")), "1; -NOREPLICA");
+    assert_eq!(world.run_at(FIELD, &format!("{script} {{own}}x {{own}}y; {script} {{0}}k")), "1; -NOREPLICA");
 }
 
 #[test]
