@@ -43,7 +43,7 @@ const SAFETY_HEADERS: [(HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-const SCRIPTS: [(&str, &str); 8] = [
+const SCRIPTS: [(&str, &str); 9] = [
     ("/conflicts.js", include_str!("page/conflicts.js")),
     ("/fleet.js", include_str!("page/fleet.js")),
     ("/harms.js", include_str!("page/harms.js")),
