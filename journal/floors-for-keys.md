@@ -124,3 +124,24 @@ What is left is three tables that each request enters and leaves, and a sighting
 - **The first of three homes relays for the others,** until its links have been slow for 0.75 to 2 s. A home passes on whatever it merges, so three links would carry each write four times in place of two.
   They would need frames that leave out what the third home sends itself.
 - **A home that is outrun still slows the others' writers,** once it lags by 3 s. No storm has shown that yet.
+
+- **A plain write to a held key still waits for a lost decision on that key.** A write that got `UNCERTAIN` must take effect before the cell's later ones, or never. It can start until its lease ends, and a later removal takes only what it has seen.
+  So one of the two promises has to give. A later time would do only between two assignments, and would beat other cells' writes for that long.
+
+## A range with many writers has no floors
+
+A sighting of over 32 actors goes straight into the base. So every answer about the tag that 240 ships write raised what all of its keys need, and with two homes in use each always lacked what the other had just shown.
+On 61 limping machines, 45% of all held requests were on that tag, for a median of 119 ms against 59 for the rest. Such a range is no longer steered.
+
+When that tag then moved, its new homes lacked the base for a minute. Each answer from a fetched key changed the base's edition, and each next request sent the whole base again, with 280 actors for each fetched key.
+That took 7.6% of all depots' samples at the askers and 2.4% at the homes, which received 30 to 50 MB a second. A home now gets no new edition for what its own answers added. Neither shows in the next profile, but that run still collapsed.
+
+Steering's durations, changed in turn for 20 s each in one calm on those machines. The hosts' steal moved by as much between two turns with one setting, so only the counts of held requests say much.
+
+| | held at homes, a second | answers over 256 ms, a second | refused in 10 s |
+| --- | --- | --- | --- |
+| as it is, first and last | 7,350 and 6,345 | 17,700 and 19,800 | 290,000 to 640,000 |
+| no steering | 177 | 30,000 | 120,000 to 150,000; in a later run 310,000 to 420,000, against about 55,000 |
+| never to a home that must wait for a copy | 893 | 19,700 | 420,000 |
+| a margin of 60 ms, and late after 120 | 3,529 | 20,200 | 400,000 |
+| a held request has its replicas asked at once | 5,097 | 13,700 | 180,000 to 250,000 |

@@ -259,8 +259,11 @@ impl Floors {
                 footing
             }
         };
-        let spared = self.spared.filter(|(its, _)| *its == link.facts.id);
-        if footing == Footing::Has { 0 } else { spared.map_or(self.edition, |(_, edition)| edition) }
+        if footing == Footing::Has { 0 } else { self.edition_for(link.facts.id) }
+    }
+
+    fn edition_for(&self, link: u64) -> u64 {
+        self.spared.filter(|(its, _)| *its == link).map_or(self.edition, |(_, edition)| edition)
     }
 
     /// A replica is known to have more than it has reported.
@@ -576,5 +579,26 @@ fn put<T: Copy>(list: &mut SmallVec<[(u64, T); 3]>, link: u64, value: T) {
     match list.iter_mut().find(|(id, _)| *id == link) {
         Some((_, old)) => *old = value,
         None => list.push((link, value)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot};
+
+    use super::*;
+
+    #[test]
+    fn a_home_that_lacks_the_base_is_told_again_only_what_others_add_or_it_may_have_lost() {
+        let mut floors = Floors::default();
+        let raise = |floors: &mut Floors, from: u64, sequence: u64| {
+            let shown = Vector::from_iter([Dot { actor: Actor(from), sequence }]);
+            floors.raise_base_from(from, &vec![(Stretch::RING.span(), shown)].into(), sequence);
+            floors.edition_for(1)
+        };
+        let steps = [(2, 1), (1, 2), (1, 3), (2, 4), (1, 5)];
+        assert_eq!(steps.map(|(from, sequence)| raise(&mut floors, from, sequence)), [1, 1, 1, 4, 4]);
+        floors.disown(1);
+        assert_eq!(floors.edition_for(1), 5);
     }
 }
