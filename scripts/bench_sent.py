@@ -8,6 +8,7 @@ import statistics
 import time
 from collections.abc import Iterable, Sequence
 
+import redis
 from local_cluster import LocalCluster, wait_until
 
 UNSENT_COUNT = 100
@@ -37,13 +38,18 @@ def microseconds_each(port: int, commands: list[Command], replies: list[bytes]) 
         return (time.perf_counter() - began) / len(commands) * 1e6
 
 
+def first_page(ship: redis.Redis) -> tuple[str, set[str]]:
+    page = json.loads(ship.execute_command("MESH", "UNSENT", 0))
+    return page["cursor"], set(page["keys"])
+
+
 def measure(held_count: int) -> None:
     with LocalCluster(core=["depot"], field={"ship": ["{east}"]}) as cluster:
         ship, port = cluster.connect("ship"), cluster.ports["ship"]
         values = [random.randbytes(50).hex() for _ in range(held_count)]
         writes: list[Command] = [("SET", key_of(number), value) for number, value in enumerate(values)]
         write = microseconds_each(port, writes, [b"+OK\r\n"] * held_count)
-        wait_until("all to be sent", lambda: not json.loads(ship.execute_command("MESH", "UNSENT", 0))["keys"])
+        wait_until("all to be sent", lambda: first_page(ship) == ("0", set()))
         cluster.stop("depot")
         changed = random.sample(range(held_count), UNSENT_COUNT)
         replies = [f"${len(value)}\r\n{value}\r\n".encode() for value in values]
@@ -65,9 +71,9 @@ def measure(held_count: int) -> None:
         walks = []
         for _ in range(21):
             began = time.perf_counter()
-            page = json.loads(ship.execute_command("MESH", "UNSENT", 0))
+            page = first_page(ship)
             walks.append((time.perf_counter() - began) * 1000)
-            assert (page["cursor"], set(page["keys"])) == ("0", set(map(key_of, changed)))
+            assert page == ("0", set(map(key_of, changed)))
             # The store changes between walks, as it does on a ship at work.
             ship.set(key_of(changed[0]), "again")
             time.sleep(0.3)
