@@ -62,7 +62,7 @@ Its bursts began right after every second flush, and not every tenth, and each l
 The [journals](journals-of-changes.md) delete their pages as they join them, and those rows lie side by side. A real cell with 37 million keys flushed up to 2,048 such deletions at a time, and a store four times as large has four times the leaves.
 No small test could show it. A queue, a trimmed stream or expiry would have done the same.
 
-These replay such flushes on a copy of that cell's tables, at a quarter of the storm's size and with the mark's limits scaled alike. One run each.
+These runs write synthetic flushes of that shape to a copy of that cell's tables, at a quarter of the storm's size and with the mark's limits scaled alike. One run each.
 
 | items' tables | flushes | rows compacted for each written | ms of compaction for a flush | sorted runs that a read asks |
 | --- | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ With 15 million counters at depots of 256 MiB, clients got 21,000 refusals. Link
 | A smaller first level for them, with 4 or 10 files | 5.4 and 6.0 GB. Not kept. |
 
 That stall did not come again on three cores, with or without the rule, so only the simulator shows its effect. Nor is it why depots passed their memory:
-with the rule and no stall, the same backlog took one to 272 MiB of 256, in a merge of six minutes. That cause is not found.
+with the rule and no stall, the same backlog took one to 272 MiB of 256, in a merge of six minutes. That was [its threads' empty pages](memory-budget.md#each-threads-empty-pages).
 
 We had taken compaction for most of what a depot writes. It is a third. The log is nearly half, since each block is written twice.
 

@@ -95,3 +95,26 @@ and each frame's buffer had doubled to make room for its header. The log's spare
 What these cost in speed under large values was not measured. Giving back only freed pieces of 1 MiB or more gained nothing at the depot (224 in 12 runs), nor did three other options of the allocator.
 
 A redis-py pipeline of such values is read on until a quarter of the budget is buffered, and that buffer may then double. The test's client does not take that path, and it is unchanged.
+
+## Each thread's empty pages
+
+A backlog of 7.5 million counters took a busy depot to 261 MiB of 256, with its key cache down to 7. We took that for a regression, and suspected the journals' marks and the lists for reading ahead.
+A sampling allocator put those at 10 MiB each. A walk over the allocator's pages then showed that only a third of the heap was in use:
+
+| MiB, at a depot with 40 threads | resident | in use | in pages that are wholly empty |
+| --- | --- | --- | --- |
+| blocks of up to 10 KiB | 60 | 21 | 11 |
+| blocks of 10 to 80 KiB | 58 | 6 | 35 |
+| larger ones | 17 | 20, not all touched | 0 |
+
+Each thread keeps a page for each size that it has used, of 512 KiB for the middle ones. A purge frees only the pages of the thread that asks for it, and that was always the same one.
+So the peak follows the number of threads, and a crowded machine starts more spare ones. Near the budget, each thread that lives long now frees its empty pages ten times a second, before it waits.
+
+| one run each, on three cores of a busy machine | peaks of four depots, MiB | what they read from the disk, MB |
+| --- | --- | --- |
+| before | 240 to 261 | 4,460 |
+| after | 233 to 237 | 1,000 |
+
+They read less since their page cache has what they leave. The program's code is 52 to 61 MiB of each peak in these quick builds.
+The bystanders' slow answers were no stall of the store. Five cells filled the three cores, and the load times each request from when it was due, on 32 connections.
+So once an answer takes 32 ms on average, the queue grows in the load itself: its p99 was 0.2 s, 1.6 s, and 18 s with other work on those cores.

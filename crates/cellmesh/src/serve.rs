@@ -134,6 +134,7 @@ fn runtime(threads: usize) -> io::Result<Runtime> {
     builder
         .max_blocking_threads(for_links + SPARE_BLOCKING_THREADS)
         .thread_keep_alive(POOL_IDLE_TIME)
+        .on_thread_park(cellmesh_server::tidy_if_asked)
         .enable_all()
         .build()
 }

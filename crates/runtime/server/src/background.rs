@@ -102,6 +102,8 @@ impl NiceThreads {
         let (ran, took, mut recent) = (processor_time() - before, asked_at.elapsed(), self.recent.lock());
         *recent = (recent.0.mul_f32(KEPT) + ran, recent.1.mul_f32(KEPT) + took);
         self.spare.lock().jobs_took += ran;
+        drop(recent);
+        crate::tidy_if_asked();
     }
 }
 

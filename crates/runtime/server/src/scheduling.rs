@@ -65,7 +65,7 @@ pub fn give_way_to_commands() {
 /// Gives the task a thread, which ends with the calling runtime. It has timers of its own, since a busy runtime's are late.
 pub(crate) fn run_on_thread(name: &str, task: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
     let (runtime, caller) = (
-        tokio::runtime::Builder::new_current_thread().enable_time().build()?,
+        tokio::runtime::Builder::new_current_thread().enable_time().on_thread_park(crate::tidy_if_asked).build()?,
         tokio::spawn(std::future::pending::<()>()),
     );
     let run = move || {

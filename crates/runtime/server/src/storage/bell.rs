@@ -30,6 +30,7 @@ impl Bell {
 
     /// Waits for a ring, or until the timeout. Returns whether it rang, or none once the bell is closed.
     pub fn wait(&self, timeout: Option<Duration>) -> Option<bool> {
+        crate::tidy_if_asked();
         let mut state = self.state.lock();
         let is_silent = |state: &mut BellState| !state.pending && !state.closed;
         match timeout {

@@ -9,9 +9,11 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::Replica;
-use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_remap_threshold};
+use mimalloc::sys::{
+    mi_option_arena_purge_immediate_size, mi_option_generic_collect, mi_option_purge_delay, mi_option_remap_threshold,
+};
 
-use crate::allow_huge_pages;
+use crate::{allow_huge_pages, tidying};
 
 const MIB: usize = 1 << 20;
 /// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
@@ -22,6 +24,10 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
 const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
+/// Near the budget, threads [tidy](crate::tidying) this often.
+const TIDYING_GAP: Duration = Duration::from_millis(100);
+/// Libraries' threads do so only after so many of their slower allocations: the allocator's default, and its least near the budget.
+const TIDYING_ALLOCATIONS: [std::ffi::c_long; 2] = [10_000, 1000];
 /// A cell counts as handling large values for this long after it has lent much. A look may fall between two of them.
 const LENDING_TIME: Duration = Duration::from_secs(1);
 const FREE_BYTES_MIN: usize = 24 * MIB;
@@ -71,6 +77,7 @@ pub(super) struct Governor {
     resident_bytes: usize,
     patience: Duration,
     gave_back_at: Instant,
+    asked_to_tidy_at: Instant,
     /// Whether the process was near its budget even after that.
     is_over: bool,
     lends_until: Instant,
@@ -107,6 +114,7 @@ impl Governor {
             resident_bytes: 0,
             patience: LOOK_GAP,
             gave_back_at: Instant::now(),
+            asked_to_tidy_at: Instant::now(),
             is_over: false,
             lends_until: Instant::now(),
             cache_share: 1.0,
@@ -161,6 +169,12 @@ impl Governor {
             false => Keeping::Briefly,
         }
         .apply();
+        let is_near = free_bytes < 2 * margin_bytes;
+        mimalloc::option_set(mi_option_generic_collect, TIDYING_ALLOCATIONS[usize::from(is_near)]);
+        if is_near && self.asked_to_tidy_at.elapsed() >= TIDYING_GAP {
+            tidying::ask();
+            self.asked_to_tidy_at = Instant::now();
+        }
         if free_bytes >= margin_bytes {
             self.is_over = false;
         } else if free_bytes < FREE_BYTES_MIN.max(margin_bytes / 2) || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {
@@ -168,5 +182,41 @@ impl Governor {
             self.gave_back_at = Instant::now();
             self.is_over = resident_bytes() + margin_bytes / 4 * 5 > self.budget_bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::super::bell::Bell;
+    use super::*;
+
+    #[test]
+    fn near_the_budget_threads_give_up_their_empty_pages_before_they_wait() {
+        const THREADS: usize = 16;
+        allow_huge_pages(false);
+        let (barrier, blocks) = (Barrier::new(THREADS + 1), parking_lot::Mutex::new(Vec::new()));
+        let work = || {
+            let sizes = (12..80).step_by(12).flat_map(|kib| [kib << 10; 4]);
+            blocks.lock().extend(sizes.map(|bytes| vec![1_u8; bytes]));
+            (0..2).for_each(|_| _ = barrier.wait());
+            Bell::default().wait(Some(Duration::ZERO));
+            (0..2).for_each(|_| _ = barrier.wait());
+        };
+        let freed_bytes = std::thread::scope(|scope| {
+            (0..THREADS).for_each(|_| drop(scope.spawn(work)));
+            barrier.wait();
+            blocks.lock().clear();
+            let mut governor = Governor { asked_to_tidy_at: Instant::now() - TIDYING_GAP, ..Governor::new(0) };
+            governor.give_back_pages(0, 0);
+            let before_bytes = resident_bytes();
+            (0..2).for_each(|_| _ = barrier.wait());
+            governor.give_back_pages(0, 0);
+            let after_bytes = resident_bytes();
+            barrier.wait();
+            before_bytes.saturating_sub(after_bytes)
+        });
+        assert!(freed_bytes > THREADS * MIB / 2, "{freed_bytes} bytes came back");
     }
 }

@@ -102,6 +102,7 @@ impl Shared {
     }
 
     fn work(self: Arc<Self>) {
+        crate::tidy_if_asked();
         let next = || {
             let mut agenda = self.agenda.lock();
             agenda.workers -= usize::from(agenda.queue.is_empty());

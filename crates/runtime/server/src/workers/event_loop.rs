@@ -115,6 +115,7 @@ impl Relieved for EventLoop {
             let Some((key, turn)) = glance.or_else(|| Some((self.next_turn(&mut events, now)?, Turn::Full))) else {
                 self.spread(now.uptime);
                 self.flush(now);
+                crate::tidy_if_asked();
                 now = self.wait(&mut events, now);
                 self.gather(Some(&events), now);
                 synced = self.release_synced(now);

@@ -118,6 +118,7 @@ impl<T: Relieved> Bench<T> {
                 waiting.run();
                 self.spare_count.fetch_add(1, SeqCst);
             }
+            crate::tidy_if_asked();
             let Some(Ok(turn)) =
                 self.stand_by.try_lock_for(STAND_BY_TIME).map(|calls| calls.recv_timeout(STAND_BY_TIME))
             else {
