@@ -61,13 +61,21 @@ The cost is that a slow link now holds up the pop, and the elements behind it, w
 - So it can in a list, at a leader that does not hold the job's key.
 - A job under another tag can still be missed if its id is in a set, a sorted set or a stream, or if no precedent is stored. That is so for a push outside a transaction whose element names no key, or that is pipelined behind an unanswered, forwarded write.
 
-For sets, sorted sets and streams three ways were weighed, and none was built:
+**Tried and undone, for sets, sorted sets and streams.** [The patch](../alternatives/refusing-stranded-jobs.patch) refuses the read of a missing key that a shown member names, while that member's writer is dark.
+The three marked tests then pass, and so do the others of `causes` and `slow_links`. Three further histories fail:
+
+| history | outcome |
+| --- | --- |
+| A script reads the job of each due id, as BullMQ's does. One id is stranded, and one is the depot's own. | `BEHIND` at each try, over 270 s. One id stops the queue until its ship is back. |
+| A dark ship had added `ana` to a crew, and nothing else. A client lists the crew, and asks for `leave:ana`. | `BEHIND` for a key that nobody wrote. |
+| A worker pops the id, gets `BEHIND` for its job, and tries again after 70 s. | The job is nil, and the id has left the queue. So the job is lost all the same. |
+
+Stored precedents would mend only the second. Two more ways were weighed, and not built:
 
 | option | what stands in its way |
 | --- | --- |
-| Refuse the pop, or the read of a named key, while the member's write is ahead of its tag and its writer is dark | It needs no stored form, but cannot tell a job's id from any other member. A priority list would stop for days, and so would BullMQ, whose scripts read keys that are mostly missing. |
 | Store precedents in the member's payload, and refuse the pop | It is exact, but one stranded id stops the queue until its ship is back. Schedulers list by score and do not pop, so it misses them. |
-| Park members as a list's elements are | The whole fix. It needs a mark that every command of three types heeds, an index of the marked, listings that may write, and a search for precedents in each `SADD` and `ZADD`. |
+| Park members as a list's elements are | The whole fix. It needs a mark that every command of three types heeds, an index of the marked, listings that may write, and a search for precedents in each `SADD` and `ZADD`. And a member that a session has read would vanish from an ordinary crew or priority list. |
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
 `an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_popped_id_has_its_job_whenever_…` and `a_dark_ship_pops_no_id_…` show the wait. `a_sorted_sets_id_is_not_popped_while_…` and the two after it are expected to fail.

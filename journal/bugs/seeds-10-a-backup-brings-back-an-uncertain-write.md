@@ -28,4 +28,4 @@ The history was not run on an earlier release. The same steps pass with seeds 1 
 
 **Cost.** A connection that got `UNCERTAIN` is closed if that home's disk is replaced or restored while the doubt stands.
 
-**Tests.** `given_up::so_it_is_if_its_home_is_back_on_another_disk_…` and the one after it in `sessions`, and `an_uncertain_write_stays_removed_…` in `seeds`.
+**Tests.** `given_up::so_it_is_if_its_home_is_back_on_another_disk_…` and the one after it in `sessions`. The seeds' timing has changed since, so `an_uncertain_write_stays_removed_…` in `seeds` passes without the fix too.

@@ -18,7 +18,7 @@ is wrong after each reboot of a dark cell whose clock is still fast.
 
 A ship that links could mend its deadlines. That is the second option here, and needs a new format.
 
-**Weighed, and not built.**
+**Weighed.**
 
 | option | fault |
 | --- | --- |
@@ -27,6 +27,15 @@ A ship that links could mend its deadlines. That is the second option here, and 
 
 The second was worked out further, and still not built. A new value of a life's form would mark it for no bytes, and capping the time in its reports would hold roll calls back. But the walk is paced, so on a full ship each key shows
 as expired until its turn comes, and a short life is over before that. And a new life would also take the writes that have merged since, so a key with any of those must be passed over.
+
+**Tried.**
+
+| attempt | the marked history | another |
+| --- | --- | --- |
+| Believe the clock after a reboot. | The key lasts its time. | With a clock that is still fast, a counter of 5 with 13 s to live gives 1 to `INCR`. `clocks::a_dark_ship_whose_clock_is_still_fast_…` now guards that. |
+| Once the lag is known, lengthen the life by it, in a write that runs at the old time. [The prototype](../alternatives/lengthening-guessed-lives.patch) is in the test, and is told which key. | The key lasts its time, and no longer. | If the write reaches the depot before the ship has the time, as by a neighbour or a courier, the depot shows nil and gives the name to `SET NX`. The mend comes too late. |
+
+So the second holds only on a direct link. To build it, a ship must keep the keys whose lives it has set by a duration, and withhold sync and its own new time until they are mended.
 
 **The notice.** `MESH STATUS` has `time_source`, which is `guessed` from a reboot until core cells have agreed on the time, and then `time_guess_lag_ms`, which says how far off the guess was.
 

@@ -69,3 +69,7 @@ A deadline would have to name the members that it leaves out. Expiry and its ind
 RocksDB's C interface reads no single table, and a scan ends at the bad block. But its repair makes a database of whatever tables it is given, less what it cannot read. So a salvage links the tables that reach into a hole into a scratch folder,
 repairs that, and keeps the hole's rows. They are then [exported as a log's are](storage-6-a-bad-log-block.md#what-is-given-up-goes-to-a-file). Removals cannot be listed, and a row that the bad block had replaced may show.
 It is skipped on a disk with no room for two stores. Test: `given_up::those_in_a_sound_table_…` in `cells`.
+
+**Tried: writing those rows back at the start,** as new writes ([the prototype](../alternatives/rewriting-sound-rows.patch), in the test). It gives back the later writes if the bad block is of the older table.
+With the block in the later table, 7 of the 16 rows that it wrote were values which that block had replaced. As new writes they would win at every replica, also at those that have the right value.
+The repair does not say which table a row came from. One that kept only rows of later tables would still undo a removal that another cell has made since. So the rows stay in the file.

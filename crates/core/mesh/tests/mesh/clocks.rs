@@ -136,6 +136,23 @@ fn a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right() {
     assert_eq!(run(&mut world, "c0", "GET k"), "v", "it has expired early");
 }
 
+/// What believing the clock after a reboot would cost.
+#[test]
+fn a_dark_ship_whose_clock_is_still_fast_takes_no_live_key_for_expired() {
+    let mut world = World::new(1, 1, &[field("ship", &["*"])]);
+    (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, 20_000);
+    world.restart("ship");
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(run(&mut world, "ship", "SET k 5 EX 30"), "OK");
+    world.dark.insert("ship".into());
+    world.run_for(Duration::from_secs(10));
+    world.kill("ship");
+    world.run_for(Duration::from_secs(5));
+    world.restart("ship");
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(run(&mut world, "ship", "INCR k"), "6");
+}
+
 #[test]
 fn a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it() {
     let mut world = with_a_clock_set_right();
