@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 use crate::connection::Connection;
-use crate::{Lane, Link, NetError};
+use crate::{Lane, Link, LinkId, NetError};
 
 /// A connection is lent once it has brought this many messages of forwarding in one period.
 const BUSY_MESSAGES: u32 = 6;
@@ -79,6 +79,11 @@ impl AsFd for Loan {
 }
 
 impl Loan {
+    /// The link whose bytes these are.
+    pub fn link_id(&self) -> LinkId {
+        self.link.id()
+    }
+
     /// Reads if the socket may have bytes, and calls the handlers. A [write](Self::write) must follow. Returns whether the loan goes on.
     pub fn read(&self, is_readable: bool) -> bool {
         self.link.wake_nobody();

@@ -125,6 +125,7 @@ impl Reception {
         let entrance = (self.entrance)(stream.local_addr()?);
         let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
         let connection = Connection::new(self.service.clone(), address).through(entrance);
-        Ok(self.workers.adopt(Box::new(Client::new(socket, connection)))?)
+        self.workers.adopt(Box::new(Client::new(socket, connection)))?;
+        Ok(())
     }
 }

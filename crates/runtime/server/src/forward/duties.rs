@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use cellmesh_crdt::{CellId, Now};
-use cellmesh_net::{Lane, Loan, Network, Want};
+use cellmesh_net::{Beat, Lane, Loan, Network, Want};
 use mio::event::Event;
 
 use super::Forwarding;
@@ -73,6 +73,7 @@ impl Duty for Dispatch {
 /// Moves the bytes of a link that has been lent.
 pub(super) struct Pump {
     loan: Loan,
+    beat: Arc<Beat>,
     is_readable: bool,
     /// After the peer has closed its side, no further event says that there is something to read.
     is_read_closed: bool,
@@ -82,9 +83,10 @@ pub(super) struct Pump {
 }
 
 impl Pump {
-    pub fn new(loan: Loan) -> Self {
+    pub fn new(loan: Loan, beat: Arc<Beat>) -> Self {
         Self {
             loan,
+            beat,
             is_readable: true,
             is_read_closed: false,
             has_ended: false,
@@ -96,7 +98,7 @@ impl Pump {
 
 impl Duty for Pump {
     fn group(&self) -> Group {
-        Group::Routing
+        if self.beat.next(Instant::now()).is_some() { Group::Links } else { Group::Routing }
     }
 
     fn socket(&self) -> Option<RawFd> {

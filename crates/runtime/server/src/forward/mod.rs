@@ -184,7 +184,7 @@ impl Forwarding {
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
         let id = link.id().0;
-        self.links.write().insert(id, Streams::new(link.clone(), self.tier));
+        self.links.write().insert(id, Streams::new(link.clone(), self.tier, self.beat.clone()));
         let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
         self.service.handle_link_up(facts, self.clock.now());
         link.send(Lane::Forward, greeting(self.clock.now()));
@@ -201,7 +201,9 @@ impl Handler for Forwarding {
 
     fn borrow(&self, loan: Loan) {
         // Otherwise the link's task goes on with it.
-        drop(self.workers.adopt(Box::new(Pump::new(loan))));
+        let (id, pump) = (loan.link_id(), Pump::new(loan, self.beat.clone()));
+        let post = self.workers.adopt(Box::new(pump)).ok();
+        self.links.read().get(&id.0).inspect(|streams| *streams.pumping.pump.lock() = post);
     }
 
     fn lane_ready(&self, link: &Link, _: Lane) {

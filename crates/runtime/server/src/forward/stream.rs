@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_crdt::{Now, Tier};
-use cellmesh_net::{Lane, Link};
+use cellmesh_net::{Beat, Lane, Link};
 use cellmesh_session::{Home, KeptChunks, LinkUsers, OwnHome, STREAMS, SentChunks, Service, WireError};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::pace::{self, Pace};
-use crate::workers::{Duty, Wait, Workers};
+use crate::workers::{Duty, Post, Wait, Workers};
 
 /// The requests of one link that may wait for their turn. A link that would add more is closed.
 const QUEUED_BYTES_MAX: usize = 1 << 30;
@@ -32,7 +32,14 @@ pub(super) struct Streams {
     sent_chunks: Option<Arc<Mutex<SentChunks>>>,
     pub kept_chunks: Mutex<KeptChunks>,
     users: LinkUsers,
+    pub pumping: Arc<Pumping>,
     inboxes: [OnceLock<Arc<Inbox>>; STREAMS],
+}
+
+/// Who moves a link's bytes. On the beat its streams run there too, so that a request changes no thread at its home.
+pub(super) struct Pumping {
+    beat: Arc<Beat>,
+    pub pump: Mutex<Option<Post>>,
 }
 
 #[derive(Default)]
@@ -50,7 +57,7 @@ impl Inbox {
 }
 
 impl Streams {
-    pub fn new(link: Link, own: Tier) -> Self {
+    pub fn new(link: Link, own: Tier, beat: Arc<Beat>) -> Self {
         let shortens = (own, link.peer_tier()) == (Tier::Core, Tier::Field);
         let sent_chunks = shortens.then(|| Arc::new(Mutex::new(SentChunks::new(rand::random()))));
         Self {
@@ -59,6 +66,7 @@ impl Streams {
             kept_chunks: Mutex::default(),
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
             users: LinkUsers::default(),
+            pumping: Arc::new(Pumping { beat, pump: Mutex::default() }),
             inboxes: Default::default(),
         }
     }
@@ -80,9 +88,16 @@ impl Streams {
         if is_new {
             let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier())
                 .with_link_users(self.users.clone());
-            let (link, pace) = (self.link.clone(), Pace::default());
-            let stream =
-                Stream { home, link, pace, sent_chunks: self.sent_chunks.clone(), inbox: inbox.clone(), wake_at: None };
+            let (link, pace, pumping) = (self.link.clone(), Pace::default(), self.pumping.clone());
+            let stream = Stream {
+                home,
+                link,
+                pace,
+                pumping,
+                sent_chunks: self.sent_chunks.clone(),
+                inbox: inbox.clone(),
+                wake_at: None,
+            };
             workers.adopt(Box::new(stream)).context("cannot start a thread for forwarded requests")?;
         }
         Ok(())
@@ -98,6 +113,7 @@ struct Stream {
     home: Home,
     link: Link,
     pace: Pace,
+    pumping: Arc<Pumping>,
     sent_chunks: Option<Arc<Mutex<SentChunks>>>,
     inbox: Arc<Inbox>,
     wake_at: Option<Duration>,
@@ -147,6 +163,10 @@ impl Stream {
 }
 
 impl Duty for Stream {
+    fn leader(&self) -> Option<Post> {
+        self.pumping.beat.next(Instant::now()).and_then(|_| self.pumping.pump.lock().clone())
+    }
+
     fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         self.inbox.waker.get_or_init(|| waker.clone());
         for _ in 0..MESSAGES_PER_TURN {

@@ -7,7 +7,7 @@
 //! between slices of a long one. So neither kind gets less than half of a full loop. In a very long one, the clients that wait
 //! get [glances](super::Duty::glance) too, so that no refusal is late.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,7 +22,7 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
 use super::relief::{Bench, Relieved, start_thread};
-use super::spread::{Meter, Move};
+use super::spread::{Meter, Move, WINDOW};
 use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
 use super::{Crew, Group, Rank, Wait};
 
@@ -35,6 +35,9 @@ const CLIENTS_SLICE: Duration = Duration::from_millis(1);
 /// The time from a round's start to its first glances, and between them: this, and that for each client.
 const GLANCE_GAP: Duration = Duration::from_millis(100);
 const GLANCE_GAP_PER_CLIENT: Duration = Duration::from_micros(50);
+/// A duty follows its [leader](super::Duty::leader) while it takes less than one in so many parts of a loop. That is looked at once in so many windows.
+const FOLLOWER_PARTS: u32 = 8;
+const WINDOWS_PER_FOLLOWING: u64 = 8;
 
 struct Slot {
     /// The duty, unless it is taking a turn.
@@ -289,7 +292,22 @@ impl EventLoop {
             let leaving = Vec::from_iter(keys.into_iter().filter_map(|key| self.remove(key)));
             worker.post(|mail| mail.arrivals.extend(leaving));
         }
+        if self.meter.window.is_multiple_of(WINDOWS_PER_FOLLOWING) && !has_stopped(&self.replica) {
+            let strays = self.followers().filter(|(_, (worker, _))| !Arc::ptr_eq(worker, &self.worker));
+            for (key, (worker, _)) in Vec::from_iter(strays) {
+                let leaving = self.remove(key);
+                worker.post(|mail| mail.arrivals.extend(leaving));
+            }
+        }
         self.meter.go_on(now);
+    }
+
+    /// The duties that follow a leader, each with that one's loop and key.
+    fn followers(&self) -> impl Iterator<Item = (usize, (Arc<Worker>, usize))> {
+        let light = self
+            .movable()
+            .filter(|(key, spent)| self.slots[*key].rank == Rank::Peer && *spent < WINDOW / FOLLOWER_PARTS);
+        light.filter_map(|(key, _)| Some((key, self.slots[key].present.as_ref()?.duty.leader()?.0.0.lock().clone()?)))
     }
 
     /// The duties that can leave, each with what it has taken in this window.
@@ -302,7 +320,7 @@ impl EventLoop {
         if slot.spent.0 == self.meter.window { slot.spent.1 } else { Duration::ZERO }
     }
 
-    /// Duties that make up about this part of the loop's work. Of those that took no turn, as large a part goes.
+    /// Duties that make up about this part of the loop's work. Of those that took no turn, as large a part goes. Followers go with their leaders.
     fn pick(&self, part: f64) -> Vec<usize> {
         let all: Duration = self.slots.iter().map(|(_, slot)| self.spent_by(slot)).sum();
         let (mut left, mut owed) = (all.mul_f64(part), 0.0);
@@ -315,11 +333,23 @@ impl EventLoop {
             (spent < left.mul_f64(1.5)).then(|| left = left.saturating_sub(spent)).is_some()
         };
         let group = |key: usize| self.slots[key].present.as_ref().map(|hired| hired.duty.group());
-        let up_to = |last| self.movable().filter(move |(key, _)| group(*key) <= Some(last));
+        let followers = self.followers().filter(|(_, (worker, _))| Arc::ptr_eq(worker, &self.worker));
+        let leaders: HashMap<_, _> = followers.map(|(key, (_, leader))| (key, leader)).collect();
+        let retinues = leaders.iter().map(|(key, leader)| (*leader, *key)).into_group_map();
+        let with_retinue = |key: usize| retinues.get(&key).into_iter().flatten().copied().chain([key]);
+        let up_to = |last| {
+            let keys = self.movable().map(|(key, _)| key).filter(|key| !leaders.contains_key(key));
+            let keys = keys.filter(move |key| group(*key) <= Some(last));
+            keys.map(|key| (key, with_retinue(key).map(|it| self.spent_by(&self.slots[it])).sum::<Duration>()))
+        };
         // Half of the part will do, if more would mean breaking up another group.
         let will_do = |last: &Group| up_to(*last).map(|(_, spent)| spent).sum::<Duration>() > all.mul_f64(part / 2.0);
-        let last = [Group::Clients, Group::Streams].into_iter().find(will_do).unwrap_or(Group::Routing);
-        up_to(last).sorted_by_key(|(key, _)| group(*key)).filter(goes).map(|(key, _)| key).collect()
+        let last = [Group::Links, Group::Clients, Group::Streams].into_iter().find(will_do).unwrap_or(Group::Routing);
+        up_to(last)
+            .sorted_by_cached_key(|(key, _)| group(*key))
+            .filter(goes)
+            .flat_map(|(key, _)| with_retinue(key))
+            .collect()
     }
 
     /// Waits for events unless there is work, and returns the time afterwards.

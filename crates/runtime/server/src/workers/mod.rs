@@ -20,6 +20,7 @@ use cellmesh_replica::Lsn;
 use event_loop::EventLoop;
 use mio::event::Event;
 use parking_lot::Mutex;
+pub(crate) use worker::Post;
 use worker::{ALL, Hired, Worker};
 
 use crate::{Clock, Storage};
@@ -36,6 +37,8 @@ pub(crate) enum Rank {
 /// Duties that do best on one thread. A full loop gives them away in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Group {
+    /// They move the bytes of links that keep a beat, and so meet the router only once in each.
+    Links,
     Clients,
     /// They run other cells' requests.
     Streams,
@@ -51,6 +54,11 @@ pub(crate) trait Duty: Send {
 
     fn group(&self) -> Group {
         if self.rank() == Rank::Client { Group::Clients } else { Group::Streams }
+    }
+
+    /// The duty that it passes all its work to and fro with. While it has little of that, it stays on the same loop.
+    fn leader(&self) -> Option<Post> {
+        None
     }
 
     /// The socket whose events give it a turn. It must stay open until the duty is dropped.
@@ -163,12 +171,14 @@ impl Workers {
     }
 
     /// Gives the duty to the first loop that has room. It moves as the load changes.
-    pub fn adopt(&self, duty: Box<dyn Duty>) -> io::Result<()> {
+    pub fn adopt(&self, duty: Box<dyn Duty>) -> io::Result<Post> {
         let index = spread::place(&self.0.loads(self.0.clock.uptime()));
         let worker = self.0.worker(index).or_else(|error| {
             tracing::warn!(%error, "cannot start another thread for commands");
             self.0.worker(0)
         });
-        worker.map(|worker| worker.post(|mail| mail.arrivals.push(Hired::new(duty))))
+        let hired = Hired::new(duty);
+        let post = Post(hired.address.clone());
+        worker.map(|worker| worker.post(|mail| mail.arrivals.push(hired))).map(|()| post)
     }
 }

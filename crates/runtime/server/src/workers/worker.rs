@@ -37,6 +37,10 @@ impl Hired {
 #[derive(Default)]
 pub(super) struct Address(pub Mutex<Option<(Arc<Worker>, usize)>>);
 
+/// Names a duty, whichever loop has it.
+#[derive(Clone)]
+pub(crate) struct Post(pub(super) Arc<Address>);
+
 impl Wake for Address {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
