@@ -34,6 +34,8 @@ pub(super) struct Stopwatch {
     held_by: Wait,
     /// Whether the command at hand has failed as it was started.
     has_failed: bool,
+    /// Whether any of them may be a task. Without one they come in order, so a turn need not look at a whole pipeline.
+    may_have_task: bool,
     /// Whether the connection counts as blocked.
     is_blocked: bool,
     /// When the last turn began.
@@ -199,6 +201,7 @@ impl Session {
             is_blocking,
         });
         watch.may_be_joined = wait == Wait::Queue;
+        watch.may_have_task |= stage == Stage::Task;
         if watch.followed.len() > FOLLOWED_MAX {
             self.count_first(uptime);
         }
@@ -236,9 +239,10 @@ impl Session {
     pub(super) fn end_timing(&mut self, has_forwarded: bool, now: Now) {
         let (first_awaited, lsn) = (self.replies.awaited_numbers().start, self.replies.furthest_lsn());
         let has_come = |it: &Followed| matches!(it.stage, Stage::Awaiting(end) if end <= first_awaited);
-        if self.stopwatch.is_unread
-            || (self.stopwatch.read_at.is_none() && self.stopwatch.followed.iter().any(has_come))
-        {
+        let may_have_task = self.stopwatch.may_have_task;
+        let may_change = |it: &Followed| may_have_task || has_come(it) || matches!(it.stage, Stage::Saving(_));
+        let mut changing = self.stopwatch.followed.iter().take_while(|it| may_change(it));
+        if self.stopwatch.is_unread || (self.stopwatch.read_at.is_none() && changing.any(has_come)) {
             self.read_clock(now);
         }
         self.set_blocked(self.may_wait_for_ever());
@@ -246,7 +250,8 @@ impl Session {
         let uptime = watch.read_at.take().unwrap_or(now.uptime);
         (watch.may_be_joined, watch.has_failed, watch.turn) = (false, false, now);
         let wait = if lsn > self.service.executor.replica.synced() { Wait::Disk } else { Wait::Queue };
-        for followed in &mut watch.followed {
+        watch.may_have_task = false;
+        for followed in watch.followed.iter_mut().take_while(|it| may_change(it)) {
             if has_come(followed) {
                 followed.turn_to(wait, uptime);
                 followed.stage = Stage::Saving(lsn);
@@ -255,6 +260,7 @@ impl Session {
             } else if followed.stage == Stage::Task && has_forwarded {
                 followed.turn_to(Wait::Link, uptime);
             }
+            watch.may_have_task |= followed.stage == Stage::Task;
         }
     }
 
