@@ -3,6 +3,8 @@
 //! Among dozens of cells each link carries few requests, so each would have a packet and its wake-ups to itself. On the beat the
 //! cell routes all that has come since the last, and a link's requests, answers and acknowledgements share one packet. A link
 //! that gets no request sends the rest half a beat later.
+//!
+//! Where processors are short, answers take many beats anyway. The beat is then twice as long, which spares those processors.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -20,6 +22,8 @@ const KEPT_PERIODS: u64 = 30;
 const BUSY_LINKS_MIN: u32 = 8;
 /// A beat is about one round trip, so a message waits half of one on average. The timer counts whole milliseconds.
 const BEAT_MAX_MS: usize = 2;
+/// A beat is doubled while answers take this many times as long as it.
+const BEATS_PER_SLOW_ANSWER: u32 = 8;
 
 /// Counts the busy links of one cell.
 pub struct Beat {
@@ -28,11 +32,13 @@ pub struct Beat {
     counts: Mutex<[(u64, u32); BEAT_MAX_MS]>,
     /// For the same lengths, the first period after the last in which the cell keeps it.
     ends: [AtomicU64; BEAT_MAX_MS],
+    /// The same for doubling it.
+    doubling_end: AtomicU64,
 }
 
 impl Beat {
     pub(crate) fn new(start: Instant) -> Arc<Self> {
-        Arc::new(Self { start, counts: Mutex::default(), ends: Default::default() })
+        Arc::new(Self { start, counts: Mutex::default(), ends: Default::default(), doubling_end: 0.into() })
     }
 
     fn elapsed_ms(&self, now: Instant) -> u64 {
@@ -47,10 +53,26 @@ impl Beat {
         }
     }
 
+    fn plain_ms(&self, period: u64) -> Option<u64> {
+        self.ends.iter().rposition(|end| period < end.load(Relaxed)).map(|index| index as u64 + 1)
+    }
+
+    fn factor(&self, period: u64) -> u32 {
+        if period < self.doubling_end.load(Relaxed) { 2 } else { 1 }
+    }
+
+    /// Takes the time that other cells' answers have lately taken.
+    pub fn note_answer_time(&self, time: Duration, now: Instant) {
+        let period = self.elapsed_ms(now) / PERIOD_MS;
+        if self.plain_ms(period).is_some_and(|ms| time >= Duration::from_millis(ms) * BEATS_PER_SLOW_ANSWER) {
+            self.doubling_end.store(period + 2, Relaxed);
+        }
+    }
+
     /// The next beat and its length, if the cell keeps one.
     pub fn next(&self, now: Instant) -> Option<(Instant, Duration)> {
         let elapsed_ms = self.elapsed_ms(now);
-        let beat_ms = self.ends.iter().rposition(|end| elapsed_ms / PERIOD_MS < end.load(Relaxed))? as u64 + 1;
+        let beat_ms = self.plain_ms(elapsed_ms / PERIOD_MS)? * u64::from(self.factor(elapsed_ms / PERIOD_MS));
         let at_ms = (elapsed_ms + 1).next_multiple_of(beat_ms);
         Some((self.start + Duration::from_millis(at_ms), Duration::from_millis(beat_ms)))
     }
@@ -71,8 +93,9 @@ impl Rhythm {
     /// Counts a batch with requests or answers. Returns until when the link is to send nothing more, unless it gets a request.
     pub(crate) fn handle_batch(&mut self, now: Instant, round_trip: Duration) -> Option<Instant> {
         let period = self.beat.elapsed_ms(now) / PERIOD_MS;
-        self.batches = if std::mem::replace(&mut self.period, period) == period { self.batches + 1 } else { 1 };
-        (self.batches == BUSY_BATCHES).then(|| self.beat.count_busy_link(period, round_trip));
+        let before = if std::mem::replace(&mut self.period, period) == period { self.batches } else { 0 };
+        self.batches = before + self.beat.factor(period);
+        (before < BUSY_BATCHES && self.batches >= BUSY_BATCHES).then(|| self.beat.count_busy_link(period, round_trip));
         self.beat.next(now).map(|(at, length)| at + length / 2)
     }
 }
@@ -99,6 +122,18 @@ mod tests {
         let beat = Beat::new(Instant::now());
         (0..BUSY_LINKS_MIN).for_each(|_| beat.count_busy_link(0, Duration::from_millis(2)));
         assert_eq!([500, 1000].map(|ms| beat.next(beat.start + Duration::from_millis(ms)).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn slow_answers_double_the_beat_for_as_long_as_they_last() {
+        let beat = Beat::new(Instant::now());
+        (0..BUSY_LINKS_MIN).for_each(|_| beat.count_busy_link(0, Duration::from_millis(2)));
+        let lengths_ms = [(0, 15), (10, 16), (40, 5), (80, 5)].map(|(at_ms, answer_ms)| {
+            let now = beat.start + Duration::from_millis(at_ms);
+            beat.note_answer_time(Duration::from_millis(answer_ms), now);
+            beat.next(now).unwrap().1.as_millis()
+        });
+        assert_eq!(lengths_ms, [2, 4, 4, 2]);
     }
 
     #[test]

@@ -99,6 +99,8 @@ pub struct Transmits {
     pub stopping: Vec<CellId>,
     /// The links to close, since answers that they had left broke the protocol.
     pub broken: Vec<(u64, WireError)>,
+    /// About how long plain requests have lately waited for their answers.
+    pub answer_time: Duration,
     /// The uptime at which to poll again, at the latest.
     pub wake_at: Option<Duration>,
 }

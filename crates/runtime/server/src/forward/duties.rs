@@ -43,6 +43,7 @@ impl Duty for Dispatch {
         }
         self.rests_until = self.forwarding.next_beat(now).unwrap_or_default();
         let transmits = self.forwarding.service.poll(waker, now);
+        self.forwarding.beat.note_answer_time(transmits.answer_time, Instant::now());
         let links = self.forwarding.links.read();
         for (id, message) in transmits.messages {
             links.get(&id).map(|streams| streams.link.send(Lane::Forward, message));

@@ -32,6 +32,9 @@ use crate::{Answer, Failure, Job, Letter, Outcome, STREAMS, Setup, Table, Transm
 
 /// A debt of more stretches is paid by surveys alone, since each report would have to walk it.
 const STRETCHES_MAX: usize = 64;
+/// The time of answers is a mean of about this many, none of which counts for more than that.
+const TIMED_ANSWERS: u32 = 256;
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(128);
 /// How often to look whether the log has the target of a waiting write.
 const LOG_PAUSE: Duration = Duration::from_micros(500);
 
@@ -57,6 +60,7 @@ pub(super) struct Router<W> {
     broken: Vec<(u64, WireError)>,
     /// The linked cells that have fallen silent.
     silent: BTreeSet<PeerIndex>,
+    answer_time: Duration,
     driver: Option<Waker>,
     needs_driver: bool,
 }
@@ -84,6 +88,7 @@ impl<W: Work> Router<W> {
             stirred: BTreeSet::new(),
             broken: Vec::new(),
             silent: BTreeSet::new(),
+            answer_time: Duration::ZERO,
             driver,
             needs_driver,
         }
@@ -402,6 +407,10 @@ impl<W: Work> Router<W> {
         now: Duration,
     ) -> Result<Option<Box<Request<W>>>, WireError> {
         let (stamp, mut written) = (self.peers.stamp, None);
+        if request.is_steerable {
+            let time = now.saturating_sub(request.sent_at).min(ANSWER_TIME_MAX);
+            self.answer_time = (self.answer_time * (TIMED_ANSWERS - 1) + time) / TIMED_ANSWERS;
+        }
         if let Answer::Done { dot: Some(dot), .. } = answer {
             match request.job.work.is_walk() {
                 true => self.writes.push_unplaced(dot),
@@ -600,7 +609,7 @@ impl<W: Work> Router<W> {
         self.follow_suspects();
         let mut transmits = self.peers.transmit(now.uptime);
         self.follow_targets(&mut transmits);
-        transmits.broken = std::mem::take(&mut self.broken);
+        (transmits.broken, transmits.answer_time) = (std::mem::take(&mut self.broken), self.answer_time);
         let log_at = (self.peers.targets.is_awaited() && self.sessions.has_waiting()).then_some(now.uptime + LOG_PAUSE);
         transmits.wake_at =
             [transmits.wake_at, log_at, self.peers.looks_for_late_at, self.is_waiting().then_some(self.next_look)]
