@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use cellmesh_crdt::{Border, Knowledge, Position, Span, Spans, Vector, overlap};
+use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, Vector, overlap};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Replica};
 
@@ -12,8 +12,10 @@ use super::Batch;
 use crate::Table;
 use crate::wire::{self, Item, Rise};
 
-/// A range with more stretches of knowledge is not reported whole.
-const STRETCHES_MAX: usize = 64;
+/// A range with more stretches of knowledge is not reported whole. Each may name hundreds of actors.
+const STRETCHES_MAX: usize = 8;
+/// Nor is one that has been told in more, while more keys may be read ahead.
+const TOLD_STRETCHES_MAX: usize = 64;
 /// Far more than a cell has. Those of earlier maps are forgotten then, and the others told anew.
 const RANGES_MAX: usize = 4096;
 
@@ -91,15 +93,18 @@ impl Reported {
         replica: &Replica,
         reads_ahead: bool,
     ) -> Option<Vec<Span>> {
-        let is_cut_up = |knowledge: &Knowledge| {
-            knowledge.stretch_count() > STRETCHES_MAX
-                && knowledge.stretches_over(range.clone()).nth(STRETCHES_MAX).is_some()
-        };
+        let known = replica.published().knowledge;
+        let has_more = |knowledge: &Knowledge, count| knowledge.stretches_over(range.clone()).nth(count).is_some();
         // A report on the whole range is what joins the stretches again.
-        (is_cut_up(&self.pieces) && (reads_ahead || is_cut_up(&replica.published().knowledge))).then(|| {
-            let around = positions.iter().map(|(at, _)| Border::around(*at..=*at));
-            let around = around.flat_map(|at| self.pieces.stretches_over(at.clone()).cloned().chain([at]));
-            Spans::from_iter(around).iter().filter_map(|span| overlap(span, range)).collect()
+        (has_more(&known, STRETCHES_MAX) || (reads_ahead && has_more(&self.pieces, TOLD_STRETCHES_MAX))).then(|| {
+            // A part is as wide as it can be with no other border in it, so that it adds none of its own.
+            let part = |(at, _): &(Position, Lsn)| {
+                let at = Border::around(*at..=*at);
+                [&*known, &self.pieces]
+                    .into_iter()
+                    .try_fold(range.clone(), |part, it| overlap(&part, &widened(&at, it)))
+            };
+            Spans::from_iter(positions.iter().filter_map(part)).iter().cloned().collect()
         })
     }
 
@@ -123,16 +128,22 @@ impl Reported {
         true
     }
 
-    /// The same.
+    /// The same. A stretch takes one entry, in however many pieces it was told before.
     fn report_pieces(&mut self, known: &Knowledge, report: &mut Knowledge) -> bool {
         let mut has_risen = false;
         for (span, vector) in known.iter() {
-            for (piece, told) in self.pieces.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
-                report.set(piece.clone(), vector.beyond(&told).collect());
-                self.pieces.set(piece, vector.join(&told));
+            if !self.pieces.covers(span, vector) {
+                report.set(span.clone(), vector.lacked_by(&self.pieces.least(span)));
+                self.pieces.raise(span, vector);
                 has_risen = true;
             }
         }
         has_risen
     }
+}
+
+/// A span with all the stretches that reach into it. If there are none, that is the ring.
+fn widened(span: &Span, knowledge: &Knowledge) -> Span {
+    let hull = |all: Span, its: Span| all.start.min(its.start)..all.end.max(its.end);
+    knowledge.stretches_over(span.clone()).cloned().reduce(hull).map_or(RING.clone(), |all| hull(all, span.clone()))
 }
