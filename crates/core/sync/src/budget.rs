@@ -12,7 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
 use crate::send::{Crowds, Deliveries, Packing, Passing, Respite};
-use crate::{Background, Backlog, Config, Repair, Spool};
+use crate::ration::Download;
+use crate::{Background, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
@@ -36,8 +37,8 @@ pub struct Budget {
     crowds: Mutex<Crowds>,
     /// The links that pack a backlog.
     packings: Mutex<Vec<Packing>>,
-    /// What the core still has to send on each of a field cell's links.
-    downloads: Mutex<Vec<Backlog>>,
+    /// The backlogs that come from the core.
+    downloads: Mutex<Vec<Download>>,
     /// The repairs that the driver has yet to hear of, and the number of all.
     repairs: Mutex<Vec<Repair>>,
     repair_count: AtomicUsize,
@@ -99,7 +100,7 @@ pub(crate) struct Share {
     passing: Option<Passing>,
     is_lagging: bool,
     live_source: Option<Source>,
-    download: Option<Backlog>,
+    download: Option<Download>,
     packing: Option<Packing>,
 }
 
@@ -188,11 +189,15 @@ impl Share {
         self.budget.crowds.lock()
     }
 
-    pub fn set_download(&mut self, backlog: Option<Backlog>) {
-        replace_entry(&self.budget.downloads, &mut self.download, backlog);
+    pub fn download(&self) -> Option<Download> {
+        self.download
     }
 
-    pub fn downloads(&self) -> MutexGuard<'_, Vec<Backlog>> {
+    pub fn set_download(&mut self, download: Option<Download>) {
+        replace_entry(&self.budget.downloads, &mut self.download, download);
+    }
+
+    pub fn downloads(&self) -> MutexGuard<'_, Vec<Download>> {
         self.budget.downloads.lock()
     }
 
