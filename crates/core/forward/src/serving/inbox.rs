@@ -65,6 +65,8 @@ pub struct Inbox<W> {
     held_keys: BTreeSet<(FlightId, Position)>,
     held_whole: BTreeSet<FlightId>,
     holds_token: bool,
+    /// Whether the peer has said something that may free a held request.
+    is_stirred: bool,
     rewound_at: Duration,
     swept_at: Duration,
     /// What each stream's requests need.
@@ -99,6 +101,7 @@ impl<W: Work> Inbox<W> {
             held_keys,
             held_whole: BTreeSet::new(),
             holds_token,
+            is_stirred: false,
             rewound_at,
             swept_at: Duration::ZERO,
             needs,
@@ -129,10 +132,13 @@ impl<W: Work> Inbox<W> {
             }
             Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),
             Order::Need { stretch, floor, rest } => {
+                let earlier = self.holds_any().then(|| self.needs[stream].within(&stretch.span()));
                 self.needs[stream].set(stretch.span(), floor);
                 self.needs[stream].join(&rest.within(&stretch.span()));
+                self.is_stirred |= earlier.is_some_and(|earlier| !self.needs[stream].covers_all(&earlier));
             }
             Order::Free(number) => {
+                self.is_stirred = true;
                 for asked in self.held.iter_mut().chain(&mut self.queue).filter(|asked| asked.stream == stream) {
                     if let Ask::Run(run) = &mut asked.ask {
                         run.is_free |= run.number == number;
@@ -147,7 +153,9 @@ impl<W: Work> Inbox<W> {
                     }
                     _ => true,
                 };
+                let held_count = self.held.len();
                 self.held.retain(&mut stays);
+                self.is_stirred |= self.held.len() < held_count;
                 self.queue.retain(stays);
             }
         })
@@ -211,6 +219,11 @@ impl<W: Work> Inbox<W> {
     /// Takes the time that the next writes are to be later than, if the peer has named a new one.
     pub fn take_time_to_pass(&mut self) -> Option<u64> {
         self.after_ms.take()
+    }
+
+    /// Whether a held request may have been freed or spoiled since the last call, by anything but the replica or the time.
+    pub fn take_is_stirred(&mut self) -> bool {
+        take(&mut self.is_stirred)
     }
 
     /// Gives the held requests another turn, and returns how many they are. If it is too soon, it returns when to try again.
@@ -302,6 +315,8 @@ impl<W: Work> Inbox<W> {
 
     /// Notes that a request is sent back.
     pub fn refuse(&mut self, run: &Run<W>) {
+        let flight = run.flight();
+        self.is_stirred |= self.held_keys.range((flight, Position(0))..=(flight, Position(u64::MAX))).next().is_some();
         if self.refused_flights.insert(run.flight()) {
             self.refusals.push_back(run.flight());
         }

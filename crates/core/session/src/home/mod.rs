@@ -7,6 +7,7 @@ mod own;
 mod preload;
 mod readiness;
 mod stock;
+mod summons;
 pub(crate) mod waits;
 mod withheld;
 
@@ -29,6 +30,7 @@ pub use own::OwnHome;
 use preload::Preload;
 use readiness::Readiness;
 use stock::{Fetches, Supply};
+use summons::Summons;
 use withheld::Withheld;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -83,6 +85,7 @@ pub struct Home {
     withheld: Withheld,
     /// What the held requests wait for, beyond what wakes them by itself.
     awaited: Awaited,
+    summons: Summons,
     /// They get no turn before this. One that waits for memory does a part of its work at each try, and undoing that wakes the home.
     rests_until: Duration,
     /// For how long it has worked with requests left over, and when the last of those turns ended.
@@ -114,6 +117,7 @@ impl Home {
             unconfirmed: Unconfirmed::default(),
             withheld: Withheld::default(),
             awaited: Awaited::Nothing,
+            summons: Summons::default(),
             rests_until: Duration::ZERO,
             spell: None,
             lease_answer_count: 0,
@@ -156,17 +160,14 @@ impl Home {
         }
         self.logins.follow(&service.executor.users);
         let executor = &service.executor;
-        let rewound = if now.uptime < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now.uptime) };
+        let (bell, rewound) = (self.summons.waker(waker), self.rewind(now.uptime));
         let mut batches = self.outbox.start(self.inbox.upcoming().len(), &executor.replica);
         batches.prompt.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
         if self.sheds(now) {
             self.inbox.shed(&mut batches.prompt.answers, now);
         }
-        self.preload.note_put_back(rewound.unwrap_or(0));
+        self.preload.note_put_back(rewound.ok().flatten().unwrap_or(0));
         let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
-        if rewound.is_ok() {
-            self.awaited = Awaited::Nothing;
-        }
         if self.peer_tier == Tier::Core
             && !self.is_own
             && let Some(wait) = self.inbox.queue_wait(now)
@@ -189,7 +190,7 @@ impl Home {
         {
             self.preload.note_taken();
             planted::count_chore(Chore::Look);
-            self.take(asked, &mut batches, waker, now);
+            self.take(asked, &mut batches, &bell, now);
             // Answers leave only between turns, and the next requests must be judged by the time as it is then.
             yielded_at = Some(executor.host.uptime(now)).filter(|at| *at >= now.uptime + service.config.turn_time_max);
         }
@@ -231,13 +232,28 @@ impl Home {
         self.outbox.seal(batches, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
         let withheld_at = self.withheld.poll(&mut self.outbox, (executor, &self.peer), waker, now);
         let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
-        let look_at = match self.awaited {
-            Awaited::Nothing => None,
-            Awaited::Event => Some(now.uptime + service.config.forward.ask_interval),
-            Awaited::Moment => Some(now.uptime + service.config.tick),
-        };
-        let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
+        if self.awaited == Awaited::Moment {
+            self.summons.look_by(now.uptime + service.config.tick);
+        }
+        let spoils_at = self.inbox.spoils_at().inspect(|at| self.summons.look_by(*at));
+        let look_at = if self.awaited == Awaited::Nothing { spoils_at } else { Some(self.summons.due_at()) };
+        let held_at = rewound.map_or_else(Some, |_| look_at);
         [more_at, held_at, led_at, overdue_at, unconfirmed_at, withheld_at].into_iter().flatten().min()
+    }
+
+    /// Gives the held requests another turn if they may have a cause, and returns how many they are. If that is too soon, it returns
+    /// when to try again.
+    fn rewind(&mut self, now: Duration) -> Result<Option<usize>, Duration> {
+        if self.inbox.take_is_stirred() || !self.inbox.holds_any() {
+            self.summons.look_by(Duration::ZERO);
+        }
+        if !self.summons.is_due(now) {
+            return Ok(None);
+        }
+        let count = if now < self.rests_until { Err(self.rests_until) } else { self.inbox.rewind(now) }?;
+        self.summons.note_look(now + self.service.config.forward.ask_interval);
+        self.awaited = Awaited::Nothing;
+        Ok(Some(count))
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
