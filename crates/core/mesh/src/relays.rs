@@ -135,21 +135,21 @@ impl Relays {
             let thirds = partners.iter().filter(|home| ![&own.cell, &other.cell].contains(home));
             thirds.filter(|home| slow_partners(home).len() <= partners.len()).count() >= SLOW_LINKS_MAX
         };
+        // A home that is being filled, or is handing over, is slow over any link.
+        let minds_slow_links = own.status == Status::Active && other.status == Status::Active;
         let mut best = Flow::Stuck;
         for hub in hubs.filter(|hub| self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)) {
-            // Its links to these two may be sound only because they carry nothing.
-            let at_best = if is_slow_itself(hub) { Flow::Slow } else { Flow::Sound };
-            best = best.min(
-                [own, other].map(|end| self.flow(&hub.cell, &end.cell, local)).into_iter().fold(at_best, Flow::max),
-            );
-            if best == Flow::Sound {
-                return true;
-            }
+            best =
+                best.min(match self.flow(&hub.cell, &own.cell, local).max(self.flow(&hub.cell, &other.cell, local)) {
+                    Flow::Stuck => Flow::Stuck,
+                    Flow::Slow if minds_slow_links => Flow::Slow,
+                    // Its links to these two may be sound only because they carry nothing.
+                    _ if is_slow_itself(hub) => Flow::Slow,
+                    _ => return true,
+                });
         }
-        // A home that is being filled, or is handing over, is slow over any link.
-        let minds_slowness = own.status == Status::Active && other.status == Status::Active;
         let is_resting = local.now.uptime < local.peers[&other.cell].relay.rests_until;
-        best == Flow::Slow && (!minds_slowness || is_resting || is_slow_itself(own) || is_slow_itself(other))
+        best == Flow::Slow && (is_resting || is_slow_itself(own) || is_slow_itself(other))
     }
 
     /// The active homes that this one's writes do not reach, even through others.
