@@ -11,8 +11,8 @@ use cellmesh_replica::{Lsn, Source};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
-use crate::send::{Crowds, Deliveries, Packing, Passing, Respite};
 use crate::ration::Download;
+use crate::send::{Crowds, Deliveries, Packing, Passing, Respite};
 use crate::{Background, Config, Repair, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.

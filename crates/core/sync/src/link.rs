@@ -82,6 +82,8 @@ pub struct Step {
     pub is_awaited: bool,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
+    /// Whether new writes between homes are next in it. Such polls should not queue with those of other backlogs.
+    pub has_new_writes: bool,
     /// Whether the spans that both ends want may have changed.
     pub pending_changed: bool,
     /// Whether [`LinkSync::flow`] has changed.

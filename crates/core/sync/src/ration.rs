@@ -31,7 +31,12 @@ pub struct Rationing {
 
 impl Default for Rationing {
     fn default() -> Self {
-        Self { backlog_min: Duration::from_secs(10), parts: 32, bytes_per_second_min: 1000, gaps: [3, 6, 15].map(Duration::from_secs) }
+        Self {
+            backlog_min: Duration::from_secs(10),
+            parts: 32,
+            bytes_per_second_min: 1000,
+            gaps: [3, 6, 15].map(Duration::from_secs),
+        }
     }
 }
 
@@ -50,14 +55,16 @@ impl Rationing {
         let last = last.unwrap_or(Download { began_at: now, is_long: false, bytes_per_second: 0 });
         let time = Duration::from_millis(backlog.milliseconds).max(2 * (now - last.began_at));
         let rate = backlog.bytes.saturating_mul(1000).checked_div(backlog.milliseconds);
-        let (is_long, bytes_per_second) = (last.is_long || time >= self.backlog_min, rate.unwrap_or(last.bytes_per_second));
+        let (is_long, bytes_per_second) =
+            (last.is_long || time >= self.backlog_min, rate.unwrap_or(last.bytes_per_second));
         (backlog.bytes > 0).then_some(Download { is_long, bytes_per_second, ..last })
     }
 
     /// The bytes a second that a field cell with these downloads grants, or 0 for no limit. `told` is what it last did.
     pub(crate) fn grant(&self, downloads: &[Download], told: u64) -> u64 {
         let rates = downloads.iter().filter(|it| it.is_long).map(|it| it.bytes_per_second);
-        let ration = rates.reduce(u64::saturating_add).map_or(0, |line| (line / self.parts).max(self.bytes_per_second_min));
+        let ration =
+            rates.reduce(u64::saturating_add).map_or(0, |line| (line / self.parts).max(self.bytes_per_second_min));
         if (told.div_ceil(2)..=told.saturating_mul(2)).contains(&ration) { told } else { ration }
     }
 }

@@ -47,6 +47,8 @@ struct Shared {
     /// Links to field cells have more, since they spend them waiting for the background threads, and cannot make up for lost time.
     receiving_turns: [Semaphore; 2],
     sending_turns: [Semaphore; 2],
+    /// New writes between homes pass that queue. One link can carry all of a busy tag, and would fall behind for good with an equal share.
+    new_writes_turns: Semaphore,
     agenda: Mutex<Agenda>,
     /// The number of the cell's last write at the last beat, and whether that was new.
     last_write: AtomicU64,
@@ -113,6 +115,7 @@ impl Syncer {
             background,
             receiving_turns: [turns, 2 * turns].map(Semaphore::new),
             sending_turns: [turns, 4 * turns].map(Semaphore::new),
+            new_writes_turns: Semaphore::new(2 * turns),
             agenda: Mutex::default(),
             last_write: AtomicU64::new(0),
             has_writers: AtomicBool::new(false),

@@ -132,7 +132,7 @@ impl Shared {
         let (key, replica) = ((connection.id(), half), self.storage.replica());
         if step.backlog {
             self.agenda.lock().set_busy(key);
-            self.runtime.spawn(self.clone().work_off_backlog(connection, half));
+            self.runtime.spawn(self.clone().work_off_backlog(connection, half, step.has_new_writes));
             return;
         }
         step.on_synced.filter(|_| step.is_awaited).inspect(|lsn| replica.expect_sync(*lsn));
@@ -154,13 +154,14 @@ impl Shared {
     }
 
     /// Polls one half whenever it has work, until it has no backlog.
-    async fn work_off_backlog(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
+    async fn work_off_backlog(self: Arc<Self>, connection: Arc<Connection>, half: Half, mut has_new_writes: bool) {
         while connection.socket.is_open() {
-            let turn = self.wait_for_turn(&connection, half).await;
+            let turn = self.wait_for_turn(&connection, half, has_new_writes).await;
             let (shared, polled) = (self.clone(), connection.clone());
             let poll = move || shared.poll_and_send(&polled, half);
             let Ok(step) = tokio::task::spawn_blocking(poll).await else { return };
             drop(turn);
+            has_new_writes = step.has_new_writes;
             step.on_synced.inspect(|lsn| self.storage.replica().expect_sync(*lsn));
             if !step.backlog {
                 // Whatever has called for this task since the poll began is seen by one more.
@@ -187,7 +188,15 @@ impl Shared {
         }
     }
 
-    async fn wait_for_turn(&self, connection: &Arc<Connection>, half: Half) -> Option<SemaphorePermit<'_>> {
+    async fn wait_for_turn(
+        &self,
+        connection: &Arc<Connection>,
+        half: Half,
+        has_new_writes: bool,
+    ) -> Option<SemaphorePermit<'_>> {
+        if has_new_writes {
+            return self.new_writes_turns.acquire().await.ok();
+        }
         let tier = connection.socket.peer_tier() as usize;
         if half == Half::Receive {
             return self.receiving_turns[tier].acquire().await.ok();
