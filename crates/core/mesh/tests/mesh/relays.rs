@@ -120,6 +120,38 @@ fn seven_homes_go_round_three_that_limp() {
 }
 
 #[test]
+fn a_new_home_of_a_wide_slot_goes_round_one_that_limps() {
+    const TURN: Duration = Duration::from_secs(3);
+    let mut world = World::new(11, 10, &[]);
+    world.settle();
+    world.propose("c0", Change::Balance(false)).unwrap();
+    world.run_for(A_WHILE);
+    let (homes, names) = (world.homes(KEY), Vec::from_iter((0..11).map(|number| format!("c{number}"))));
+    let new = names.iter().find(|name| !homes.contains(name)).expect("one is no home");
+    let keys = Vec::from_iter((0..40).map(|number| format!("key{number}")));
+    // The last home that stays, or the one that leaves, relays for the new one.
+    let limp = |world: &mut World| {
+        let until = world.now + TURN - TURN / 10;
+        for (slow, other) in homes[8..].iter().cartesian_product(&names).filter(|(slow, other)| slow != other) {
+            let (slow, other) = (world.index(slow), world.index(other));
+            world.hold_back(slow, other, &[SimLane::SyncBulk], until);
+            world.hold_back(other, slow, &[SimLane::SyncBulk], until);
+        }
+        names.iter().cartesian_product(&keys).for_each(|(cell, key)| _ = world.write(cell, key));
+    };
+    for _ in 0..3 {
+        limp(&mut world);
+        world.run_for(TURN);
+    }
+    limp(&mut world);
+    assert!(world.write(&homes[0], KEY));
+    let slot = world.map.slot_at(Position::of(KEY.as_bytes())).id;
+    world.begin_order("c0", Change::Move { slot, from: homes[9].as_str().into(), to: new.as_str().into() });
+    let took = world.run_until(|world| world.known_writes(new, KEY) == 1);
+    assert!(took < TURN / 2, "{took:?}");
+}
+
+#[test]
 fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
     for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
     {

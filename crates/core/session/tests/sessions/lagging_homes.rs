@@ -1,14 +1,16 @@
 //! A home that still forwards a range serves the keys itself that lack nothing there.
 
 use std::collections::BTreeMap;
+use std::task::Waker;
 
+use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_mesh::View;
 use cellmesh_sim::TaskKind;
 use itertools::Itertools;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::world::{STEP, World};
+use crate::world::{STEP, World, core_besides};
 
 const USED: usize = 20;
 
@@ -67,6 +69,29 @@ fn what_it_has_served_itself_is_shown_by_requests_that_go_to_the_other_home() {
         world.replicate(home, other);
         assert_eq!(world.receive(client, 1), reply);
     }
+}
+
+#[test]
+fn held_requests_get_a_look_when_the_replica_gains_something_and_not_at_each_poll() {
+    let mut world = World::new();
+    let homes @ [first, other] = world.homes("{t}");
+    let (asker, each_key) = (core_besides(homes), |verb| (0..USED).map(|key| format!("{verb} {{t}}{key}")).join(";"));
+    let client = world.connect(asker);
+    world.run(client, &each_key("INCR"));
+    world.cut(first, &[asker]);
+    world.send(client, &each_key("GET"));
+    world.pass(STEP * 10);
+    let mut home = world.take_requests(other, asker);
+    let mut looks_of_polls = |world: &World, count| {
+        planted::forget_chores(&[Chore::Look]);
+        (0..count).for_each(|_| _ = home.poll(Waker::noop(), world.clock(other)));
+        planted::chore_count(Chore::Look) as usize
+    };
+    looks_of_polls(&world, 1);
+    assert_eq!(looks_of_polls(&world, 100), 0);
+    world.replicate(first, other);
+    world[other].replica.settle().unwrap();
+    assert_eq!(looks_of_polls(&world, 100), USED);
 }
 
 /// A known bug: see `journal/bugs/check-11-refusals-of-the-last-check.md`.
