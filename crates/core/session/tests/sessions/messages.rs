@@ -165,6 +165,23 @@ fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
     }
 }
 
+/// A known bug: see `journal/judging-lost-messages.md`.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_a_message_that_its_depot_has_neither_sent_nor_noted_when_it_crashes() {
+    let mut world = World::meshed(3);
+    let listener = world.connect("c");
+    world.run(listener, "SUBSCRIBE news");
+    world.pass(Duration::from_secs(1));
+    world.cut("b", &["a", "c", FIELD]);
+    world.stick_disk("b", true);
+    assert_eq!(world.run_at("b", "PUBLISH news 0"), "0");
+    world.crash("b");
+    world.stick_disk("b", false);
+    world.start_meshed("b");
+    assert_hears_or_is_closed(&mut world, listener);
+}
+
 /// The field cell's script publishes and gets `UNCERTAIN`.
 fn lose_the_answer_of_a_script(rules: &'static str) {
     let mut world = World::with(Config::default(), &[("app", "one", rules), ("all", "two", "~* &* +@all")]);
