@@ -38,6 +38,8 @@ pub(super) struct Surveys {
     /// Whether that had keys that were due, when it was last looked at.
     has_noted_keys: bool,
     next_look_at: Duration,
+    /// When to call again for its keys, and after how many surveys if that call too frees none of them.
+    noted_retry: (Duration, u32),
     /// The size of the keys that wait for a dark cell within its share, since the last walk over all.
     spared_bytes: usize,
     /// What the last one found.
@@ -62,6 +64,7 @@ impl Surveys {
             calendar,
             has_noted_keys: false,
             next_look_at: first_at,
+            noted_retry: (Duration::ZERO, 0),
             spared_bytes: 0,
             findings: None,
             next_at: first_at,
@@ -135,8 +138,9 @@ impl Surveys {
         let deadline_ms = self.findings.as_ref().and_then(|findings| findings.deadline_ms);
         let is_untried = deadline_ms.is_some_and(|at_ms| (self.tried_ms..local.now.unix_ms).contains(&at_ms));
         let call_at = if is_untried { self.next_call_at } else { self.next_call_at.max(self.next_retry_at) };
-        let call_at = if self.has_noted_keys { self.next_call_at } else { call_at };
-        let wants = (is_due || self.has_noted_keys) && !is_deleting && local.has_passed(call_at);
+        let noted_at = self.has_noted_keys.then(|| self.next_call_at.max(self.noted_retry.0));
+        let call_at = is_due.then_some(call_at).into_iter().chain(noted_at).min();
+        let wants = !is_deleting && call_at.is_some_and(|at| local.has_passed(at));
         if wants {
             self.next_call_at = local.now.uptime + local.config.rounds.survey_gap;
         }
@@ -145,6 +149,17 @@ impl Surveys {
 
     /// Begins to delete what a roll call has settled, if there is any.
     pub fn settle(&mut self, range: &Range, settlement: Settlement, local: &Local) {
+        // A replica's clock may be far behind, as for the keys that walks find.
+        let is_in_vain = self.calendar.has_due(range.stretch, local.now.unix_ms)
+            && !self.calendar.has_due(range.stretch, settlement.before_ms);
+        let gap_count = self.noted_retry.1;
+        self.noted_retry = match is_in_vain {
+            true => (
+                local.now.uptime + local.config.rounds.survey_gap * gap_count,
+                (gap_count * 2).clamp(1, GAPS_PER_CALL_MAX),
+            ),
+            false => (Duration::ZERO, 0),
+        };
         if self.has_expired_keys(local) || (self.has_waiting_keys() && settlement.exposed.is_none()) {
             (self.settled_ms, self.tried_ms) = (settlement.before_ms, local.now.unix_ms);
             // It meets the calendar's keys too.

@@ -307,6 +307,22 @@ fn expired_keys_of_a_large_store_wait_for_no_walk() {
 }
 
 #[test]
+fn roll_calls_for_the_calendars_keys_come_ever_more_seldom_while_a_clock_is_behind() {
+    let mut world = with_large_store(&[field("ship", &["{east}"])], 1 << 20);
+    // A lone depot's clock corrects nobody's.
+    (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, -86_400_000);
+    world.start_on("ship", Default::default());
+    world.run_for(Duration::from_mins(2));
+    set_for_a_second(&mut world, "c0", KEY);
+    let gap = world.limits.mesh.as_ref().unwrap().rounds.survey_gap;
+    world.run_for(gap * 20);
+    let version = world.map.version();
+    world.run_for(gap * 20);
+    assert!(deadlines(&mut world, "c0", KEY).is_some());
+    assert!(world.map.version() <= version + 6, "{} changes of the map", world.map.version() - version);
+}
+
+#[test]
 fn expired_keys_that_the_calendar_lacks_or_that_a_dark_cell_holds_up_are_deleted_in_the_end() {
     for (cache_bytes, restarts, is_dark) in [(1024, false, false), (1 << 20, true, false), (1 << 20, false, true)] {
         let mut world = with_large_store(&[field("ship", &["{east}"])], cache_bytes);
