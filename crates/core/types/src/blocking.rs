@@ -93,11 +93,11 @@ pub struct Undoing {
 }
 
 impl Undoing {
-    /// A command for each element. A member that has been added again meanwhile keeps its new score.
+    /// A command for each element. A member that has been added again meanwhile keeps its new score, and a final removal holds.
     pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
         self.elements.iter().map(|(element, score)| match score {
-            Some(score) => vec![&b"zadd"[..], &self.key, b"nx", score, element],
-            None => vec![if self.is_right { &b"rpush"[..] } else { b"lpush" }, &self.key, element],
+            Some(score) => vec![&b"returning zadd"[..], &self.key, b"nx", score, element],
+            None => vec![if self.is_right { &b"returning rpush"[..] } else { b"returning lpush" }, &self.key, element],
         })
     }
 }

@@ -91,7 +91,7 @@ impl Setting<'_> {
 pub struct Command {
     /// In lower case.
     pub name: &'static str,
-    /// What [`Self::find`] knows it by. That is its name, unless it [is final](Self::is_final).
+    /// What [`Self::find`] knows it by. That is its name, unless it is a variant, such as a [final](Self::is_final) removal.
     pub word: &'static str,
     /// The number of arguments with the name, as Redis gives it: a negative one is a least number.
     pub arity: i32,
@@ -156,15 +156,15 @@ impl Command {
         Self { handler: Handler::Many(keys, handler), ..self }
     }
 
-    /// The same removal under `MESH FINAL`.
-    pub(crate) fn made_final(self, word: &'static str, handler: Handler) -> Self {
+    /// A variant that is found by another word. It keeps the name, and so the rights.
+    pub(crate) fn varied(self, word: &'static str, handler: Handler) -> Self {
         Self { word, handler, ..self }
     }
 
-    /// Whether it is a removal under `MESH FINAL`. It then has the name, and so the rights, of the one that it wraps.
+    /// Whether it is a removal under `MESH FINAL`.
     #[inline]
     pub fn is_final(&self) -> bool {
-        self.word.len() != self.name.len()
+        self.word.len() != self.name.len() && self.only_removes
     }
 
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
@@ -183,7 +183,7 @@ impl Command {
         Self::new(name, arity, true, Handler::Many(keys, handler))
     }
 
-    /// Every data command but the final removals.
+    /// Every data command but the variants.
     pub fn all() -> impl Iterator<Item = &'static Self> {
         static ALL: LazyLock<Vec<Command>> = LazyLock::new(|| {
             let grouped = |&(group, family): &(_, &'static [Command])| {
@@ -201,9 +201,9 @@ impl Command {
 
     /// The command with this [word](Self::word), in any case.
     pub fn find(name: &[u8]) -> Option<&'static Self> {
-        static FINALS: LazyLock<Vec<Command>> = LazyLock::new(|| finals::commands().collect());
+        static VARIANTS: LazyLock<Vec<Command>> = LazyLock::new(|| finals::commands().collect());
         static BY_WORD: LazyLock<HashMap<&[u8], &Command, FixedState>> =
-            LazyLock::new(|| Command::all().chain(&*FINALS).map(|it| (it.word.as_bytes(), it)).collect());
+            LazyLock::new(|| Command::all().chain(&*VARIANTS).map(|it| (it.word.as_bytes(), it)).collect());
         BY_WORD.get(&*arguments::keyword(name)).copied()
     }
 
@@ -337,6 +337,12 @@ impl Command {
             Handler::One(handler) => keys.with(args[0], |entry| handler(entry, &args[1..])),
             Handler::Many(_, handler) => handler(keys, args),
         }
+    }
+
+    /// Runs a command of one key as the end of its variant. `args` follows the key.
+    pub(crate) fn run_on(&self, entry: &mut Entry, args: Args) -> Outcome {
+        let Handler::One(handler) = self.handler else { unreachable!("{} has one key", self.name) };
+        handler(entry, args)
     }
 
     /// The reply that the command would get if all its keys were new.

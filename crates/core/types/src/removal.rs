@@ -55,7 +55,7 @@ fn remove_all_but_seals(key: &mut dyn Key) {
 pub(crate) fn occupied_beside_seals(key: &mut dyn Key) -> Vec<Blob> {
     let mut names = Vec::new();
     match index::few_occupied(key) {
-        Some(few) => names.extend(few.into_iter().chain(finals::sealed_members(key, usize::MAX, index::is_occupied))),
+        Some(few) => names.extend(few.into_iter().chain(finals::occupied_sealed_members(key))),
         None => for_each_unit(key, b"", |unit| names.extend(index::is_occupied(unit).then(|| unit.name.clone()))),
     }
     names.sort_unstable();

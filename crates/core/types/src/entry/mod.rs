@@ -191,20 +191,15 @@ impl<'a> Entry<'a> {
         if was_there {
             self.overwrite(name, b"");
             removal::remove_unit(self, name);
-            self.note_taken(name);
+            if let Some(precedence) = self.precedence
+                && [Kind::List, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
+            {
+                precedence.note_removal(Some(name));
+            }
         } else if self.has_seals {
             self.clear_losers(name);
         }
         was_there
-    }
-
-    #[inline]
-    fn note_taken(&self, unit_name: &[u8]) {
-        if let Some(precedence) = self.precedence
-            && [Kind::List, Kind::Ranked].iter().any(|kind| unit_name.first() == Some(&kind.tag()))
-        {
-            precedence.note_removal(Some(unit_name));
-        }
     }
 
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.

@@ -35,6 +35,13 @@ impl Entry<'_> {
         self.veil.is_some()
     }
 
+    /// It asks the stored key, since an erasure or a deadline would hide the seal along with the rest.
+    pub(crate) fn is_member_sealed(&mut self, unit_name: &[u8]) -> bool {
+        self.has_seals
+            && Kind::named(unit_name).is_some_and(Kind::can_be_sealed)
+            && self.key.under.under.unit(unit_name).is_some_and(finals::is_sealed)
+    }
+
     /// Shows what the key's seal hides, and says whether there was one.
     pub(crate) fn lift_veil(&mut self) -> bool {
         self.veil.take().map(|veil| self.tags = veil.tags).is_some()
@@ -56,8 +63,7 @@ impl Entry<'_> {
         }
         self.has_seals && self.key.under.unit(SEALED_MEMBERS_UNIT).is_some() && {
             let closings = self.closings.clone();
-            let names =
-                finals::sealed_members(self.key.under.under, usize::MAX, |it| finals::has_losers(it, &closings));
+            let names = finals::occupied_sealed_members(self.key.under.under);
             // Some may have expired, or been erased.
             names.iter().any(|name| self.unit(name).is_some_and(|unit| finals::has_losers(unit, &closings)))
         }
@@ -69,7 +75,6 @@ impl Entry<'_> {
         // The new seal stands for those that it has seen. Without them, a large key can be cleared at once.
         finals::unseal(&mut self.key.under, KEY_SEAL_UNIT);
         let existed = if was_veiled { self.delete() } else { parked::delete_shown(self) };
-        self.precedence.inspect(|precedence| precedence.note_removal(None));
         self.seal(KEY_SEAL_UNIT);
         self.draw_veil();
         existed && !was_veiled
@@ -78,10 +83,6 @@ impl Entry<'_> {
     /// `MESH FINAL` of a member. Says whether it showed.
     pub(crate) fn remove_finally(&mut self, unit_name: &[u8]) -> bool {
         let was_there = self.remove_unit(unit_name);
-        if !was_there {
-            // A pop that nobody has received must not put it back.
-            self.note_taken(unit_name);
-        }
         self.seal(unit_name);
         was_there
     }
@@ -131,10 +132,7 @@ impl Entry<'_> {
             _ => self.end_key_seal(),
         }
         let closings = self.closings.clone();
-        // An erasure would hide the seal along with the rest.
-        if Kind::named(unit_name).is_some_and(Kind::can_be_sealed)
-            && self.key.under.under.unit(unit_name).is_some_and(finals::is_sealed)
-        {
+        if self.is_member_sealed(unit_name) {
             probe!("a write ends a member's seal");
             finals::unseal(&mut self.key.under, unit_name);
             if self.key.under.unit(unit_name).is_some_and(|unit| value::is_held(unit, &closings)) {

@@ -5,7 +5,7 @@
 use cellmesh_crdt::{Blob, Closing, Key, Unit, Vector, probe};
 
 use super::{
-    KEY_SEAL_UNIT, LISTED_SINCE, SEALED_MEMBERS_UNIT, has_losers, is_seal_part, sealed_members, seals, unseal,
+    KEY_SEAL_UNIT, LISTED_SINCE, SEALED_MEMBERS_UNIT, has_losers, has_sealed_member, is_seal_part, seals, unseal,
 };
 use crate::collect::CONFLICT_KEPT_MS;
 use crate::entry::Entry;
@@ -65,7 +65,7 @@ pub(crate) fn collect_key(key: &mut dyn Key, stable: &Vector) {
 
 /// Removes the key's word that members may have seals, if none has. A seal that is still to come brings its own.
 pub fn forget_unsealed(key: &mut dyn Key) {
-    if sealed_members(key, 1, |_| true).is_empty() {
+    if !has_sealed_member(key) {
         key.remove(SEALED_MEMBERS_UNIT, b"");
     }
 }

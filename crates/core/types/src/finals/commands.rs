@@ -1,4 +1,6 @@
 //! The five commands of `MESH FINAL`. Each is the removal that it wraps, with another handler and another first word.
+//!
+//! The writes that [undo a pop](crate::Undoing) are such variants too. No client has asked for them, so they end no seal.
 
 use cellmesh_crdt::Key;
 use cellmesh_crdt::protocol::V8;
@@ -24,10 +26,16 @@ const FINALS: [(&str, Handler); 5] = [
     ("mesh final edge.del", Handler::One(remove_edge)),
 ];
 
+const RETURNS: [(&str, Handler); 3] = [
+    ("returning lpush", Handler::One(|entry, args| put_back(entry, "lpush", args))),
+    ("returning rpush", Handler::One(|entry, args| put_back(entry, "rpush", args))),
+    ("returning zadd", Handler::One(|entry, args| put_back(entry, "zadd", args))),
+];
+
 pub(crate) fn commands() -> impl Iterator<Item = Command> {
-    FINALS.into_iter().map(|(word, handler)| {
-        let plain = Command::all().find(|command| command.name == &word[PREFIX.len()..]);
-        plain.expect("it is in the table").made_final(word, handler)
+    FINALS.into_iter().chain(RETURNS).map(|(word, handler)| {
+        let plain = Command::all().find(|command| word.rsplit(' ').next() == Some(command.name));
+        plain.expect("it is in the table").varied(word, handler)
     })
 }
 
@@ -58,6 +66,15 @@ fn remove_members(entry: &mut Entry, kind: Kind, members: Args) -> Outcome {
     check_protocol(entry)?;
     entry.expect(kind)?;
     Ok(Reply::count(members.iter().filter(|member| entry.remove_finally(&kind.unit_name(member))).count()))
+}
+
+/// Had the pop not run, the final removal would have taken the element.
+fn put_back(entry: &mut Entry, name: &str, args: Args) -> Outcome {
+    let member = args.last().filter(|_| name == "zadd").map(|member| Kind::Ranked.unit_name(member));
+    match entry.is_veiled() || member.is_some_and(|unit_name| entry.is_member_sealed(&unit_name)) {
+        true => Ok(Reply::count(0)),
+        false => Command::find(name.as_bytes()).expect("it is in the table").run_on(entry, args),
+    }
 }
 
 fn remove_edge(entry: &mut Entry, args: Args) -> Outcome {

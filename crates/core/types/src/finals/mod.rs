@@ -19,7 +19,7 @@ pub(crate) use self::collection::{collect_key, collect_member, due_at_ms};
 pub(crate) use self::commands::commands;
 pub use self::commands::{UNFINISHED_UPGRADE, fuse_final};
 pub use self::events::{may_concern_seals, shown_change};
-use crate::kind::{Kind, Tags, scan_prefix};
+use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::{index, number, value};
 
 /// The name of the unit that holds the seals of the whole key. It follows the deadlines', so a walk meets it before any value.
@@ -84,17 +84,26 @@ pub(crate) fn forget_listing(key: &mut dyn Key, unit_name: &[u8]) {
     key.remove(unit_name, LISTED_SINCE);
 }
 
-/// The names of the first sealed members that pass a test.
-pub(crate) fn sealed_members(key: &mut dyn Key, count_max: usize, test: impl Fn(&Unit) -> bool) -> Vec<Blob> {
-    if let Some(names) = index::sealed_names(key) {
-        return names.into_iter().filter(|name| key.unit(name).is_some_and(&test)).take(count_max).collect();
-    }
-    let (tags, mut names): (Tags, _) = (index::tags(key), Vec::new());
-    for kind in tags.kinds().filter(|kind| Kind::can_be_sealed(*kind)) {
-        scan_prefix(key, &[kind.tag()], |unit| {
-            names.extend((names.len() < count_max && is_sealed(unit) && test(unit)).then(|| unit.name.clone()));
-            if names.len() < count_max { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
-    }
-    names
+/// Whether any member has a seal.
+fn has_sealed_member(key: &mut dyn Key) -> bool {
+    let stop = |unit: &Unit| if is_sealed(unit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    index::has_sealed_member(key)
+        .unwrap_or_else(|| kinds_with_seals(key).any(|kind| scan_prefix(key, &[kind.tag()], stop)))
+}
+
+/// The names of the sealed members that hold more than a removal leaves.
+pub(crate) fn occupied_sealed_members(key: &mut dyn Key) -> Vec<Blob> {
+    index::occupied_sealed_members(key).unwrap_or_else(|| {
+        let mut names = Vec::new();
+        for kind in kinds_with_seals(key) {
+            for_each_unit(key, &[kind.tag()], |unit| {
+                names.extend((is_sealed(unit) && index::is_occupied(unit)).then(|| unit.name.clone()));
+            });
+        }
+        names
+    })
+}
+
+fn kinds_with_seals(key: &mut dyn Key) -> impl Iterator<Item = Kind> + use<> {
+    index::tags(key).kinds().filter(|kind| kind.can_be_sealed())
 }

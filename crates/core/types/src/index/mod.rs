@@ -28,7 +28,7 @@ pub(crate) use self::ranking::{Border, Ranking};
 pub(crate) use self::remains::{Occupied, few_occupied, is_occupied, note_vacancy};
 pub(crate) use self::sorted::sorted;
 pub use self::stored::derive;
-pub(crate) use self::stored::{numbered_count, sealed_names};
+pub(crate) use self::stored::{has_sealed_member, numbered_count, occupied_sealed_members};
 pub(crate) use self::writers::Writers;
 use crate::erasure::ERASURE_UNIT;
 use crate::expiry::{Searches, Survivors};

@@ -13,7 +13,7 @@ use crate::finals::{self, KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT};
 use crate::kind::{Kind, Tags};
 use crate::number::{self, Item, Role, WHOLE_UNIT};
 use crate::payload::{self, Buffer};
-use crate::{EXPIRY_UNIT, value};
+use crate::{ERASURE_UNIT, EXPIRY_UNIT, value};
 
 /// The tallies below this one count the units with each tag. Later types have their [`tally_of`] further up.
 const NEGATIVE_ZEROS: usize = 7;
@@ -38,6 +38,7 @@ const INCOMING: u8 = 1;
 const NUMBERED: u8 = 2;
 const FOLDED: u8 = 3;
 const SEALED: u8 = 4;
+const SEALED_AND_OCCUPIED: u8 = 5;
 
 const SIGN_BIT: u64 = 1 << 63;
 
@@ -64,7 +65,8 @@ pub fn derive(unit: &Unit) -> Derived {
         derived.entries.push(Blob::fused(&[NUMBERED], &unit.name));
     }
     if finals::is_sealed(unit) {
-        derived.entries.push(Blob::fused(&[SEALED], &unit.name));
+        let first_byte = if super::is_occupied(unit) { SEALED_AND_OCCUPIED } else { SEALED };
+        derived.entries.push(Blob::fused(&[first_byte], &unit.name));
     }
     if has_fold(unit) {
         derived.tallies |= 1 << FOLDED_UNITS;
@@ -96,16 +98,11 @@ pub(super) fn trusted(key: &mut dyn Key) -> Option<&mut dyn Index> {
 /// Those of a key with an index.
 pub(super) fn tags(key: &mut dyn Key) -> Option<Tags> {
     let (index, mut tags) = (key.index()?, Tags::default());
-    let tallies = Kind::ALL.into_iter().map(|kind| (kind.tag(), tally_of(kind))).chain([(0, 0)]);
-    tallies.filter(|(_, tally)| index.tally(*tally) > 0).for_each(|(tag, _)| tags.add(&[tag]));
+    Kind::ALL.into_iter().filter(|kind| index.tally(tally_of(*kind)) > 0).for_each(|kind| tags.add(&[kind.tag()]));
     // One tally counts all the units of no type.
     let untyped = index.tally(0);
-    if untyped > 1 || (untyped == 1 && key.unit(EXPIRY_UNIT).is_none()) {
-        [KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT]
-            .into_iter()
-            .filter(|it| key.unit(it).is_some())
-            .for_each(|it| tags.add(it));
-    }
+    let names = [EXPIRY_UNIT, KEY_SEAL_UNIT, ERASURE_UNIT, SEALED_MEMBERS_UNIT].into_iter();
+    names.filter(|name| key.unit(name).is_some()).take(untyped).for_each(|name| tags.add(name));
     Some(tags)
 }
 
@@ -168,9 +165,14 @@ pub(crate) fn numbered_count(key: &mut dyn Key) -> Option<usize> {
     key.index().map(|index| index.rank(&[NUMBERED + 1]) - index.rank(&[NUMBERED]))
 }
 
-/// The names of the sealed members, in a key with an index.
-pub(crate) fn sealed_names(key: &mut dyn Key) -> Option<Vec<Blob>> {
-    key.index().is_some().then(|| unit_names(key, SEALED))
+/// Whether any member has a seal, in a key with an index.
+pub(crate) fn has_sealed_member(key: &mut dyn Key) -> Option<bool> {
+    key.index().map(|index| index.rank(&[SEALED_AND_OCCUPIED + 1]) > index.rank(&[SEALED]))
+}
+
+/// The names of those that are [occupied](super::is_occupied).
+pub(crate) fn occupied_sealed_members(key: &mut dyn Key) -> Option<Vec<Blob>> {
+    key.index().is_some().then(|| unit_names(key, SEALED_AND_OCCUPIED))
 }
 
 fn unit_names(key: &mut dyn Key, first_byte: u8) -> Vec<Blob> {

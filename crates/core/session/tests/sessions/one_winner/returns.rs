@@ -67,6 +67,24 @@ fn each_kind_of_pop_is_undone_exactly_if_its_client_hangs_up_before_the_answer()
 }
 
 #[test]
+fn an_element_that_would_go_back_ends_no_final_removal() {
+    for (fill, pop, removal, left) in [
+        (LIST, "LPOP {q}", "DEL {q}", "0"),
+        (RANKED, "ZPOPMIN {q}", "DEL {q}", "0"),
+        (RANKED, "ZPOPMIN {q} 2", "ZREM {q} a", "4"),
+    ] {
+        let (mut world, [first, ..]) = filled(fill);
+        world.hold_answers(first, FIELD, SECOND / 2);
+        let client = start_pop(&mut world, FIELD, first, pop);
+        world.hang_up(client);
+        world.run_at(first, &format!("MESH FINAL {removal}"));
+        world.pass(SECOND * 3);
+        let count = if fill == LIST { "LLEN {q}" } else { "ZCARD {q}" };
+        assert_eq!((&*world.run_at(first, count), pledge_count(&world, first)), (left, 0), "{pop}, then {removal}");
+    }
+}
+
+#[test]
 fn a_pipeline_of_pops_whose_answers_come_too_late_loses_nothing() {
     for (fill, show, pops) in &KINDS[2..] {
         let (mut world, [first, ..]) = filled(fill);
