@@ -7,7 +7,7 @@ none was listed. That is the one rule at work: a removal takes only what its cel
 
 ## The design
 
-A final removal is the plain one, and a *seal*: an empty version beside the place. A place with a live seal reads as absent. A write that gives it a value first removes the seals and the losers that its cell has.
+A final removal is the plain one, and a *seal*: a version beside the place. A place with a live seal reads as absent. A write that gives it a value first removes the seals and the losers that its cell has.
 
 So nothing compares dots or clocks. A write that has seen a seal has removed it, and so any value beside a live seal is concurrent with it. The merge rule, frames, the log, the store, couriers,
 backups, fills and reading ahead got no new code. Losers stay where they are, and `MESH CONFLICTS` lists them as it does a hidden type. When another cell ends the seal, they simply show, which gives the table's 11.
@@ -34,6 +34,9 @@ the listing would then name the keeper and not the ship.
 ## What the tests found
 
 - `SDIFF`, `SINTER` and `ZINTER` took any stored unit of a set for a member. The table's tests found both places, and the model now compares 34 reads with those of a cell that was simply given the result.
+- An element that a pop had taken in vain went back by a plain push, perhaps days later, and so ended a `FINAL DEL` that no client had ended. It now yields to a seal.
+- A second `FINAL` that cleared losers was announced as a deletion. A seal now names the one that it replaces.
+- The first version took a large key with seals for one with a deadline, and looked at each seal whenever the key was emptied. The index now lists the seals with losers apart.
 
 `random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time.
 
@@ -41,6 +44,9 @@ the listing would then name the keeper and not the ship.
 
 - A full disk takes it, as it takes the plain removal and `EXPIRE`, though it adds a record.
 - A member that ends a seal falls under its key's deadline, like any new member.
+- `SET` with a deadline in the past is a removal, and ends nothing.
+- A stream that has lost and has no entry is not listed, as when another type hides it.
+- redis-py's cluster client takes the word `FINAL` for the key of `MESH ONCE token MESH FINAL …`, and goes on doing so after `MOVED`. A key spec can name only one place, and `movablekeys` would cost every token a round trip. So the three words are also taken as one.
 - `STOCK.ADD` ends a key's seal. The cells' own moves of shares do not.
 - A final removal over keys at several cells runs in parts, as `DEL` does. Stock at the cell that is asked stops all parts. Stock at another stops only that part, and the reply is `UNCERTAIN`.
 - A merged change must be looked up before it is announced, to see whether it has lost. That happens only for keys that have a subscriber.

@@ -54,7 +54,7 @@ async fn it_holds_however_it_is_sent() -> Result<()> {
     cluster.run(DEPOT, "ACL SETUSER clerk on >secret ~a* -@all +del +auth").await?;
     cluster.wait_until_caught_up().await?;
     cluster.relay.isolate(SHIP, Cut::Reset);
-    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "{held}i", "j"];
+    let keys = ["a", "b", "c", "d", "e", "f", "g", "h", "{held}i", "j", "k"];
     for cell in [SHIP, DEPOT] {
         run_all(&cluster, cell, keys.map(|key| command!["SADD", key, "m"])).await?;
     }
@@ -85,6 +85,7 @@ async fn it_holds_however_it_is_sent() -> Result<()> {
     let node = slots.as_list().and_then(|slots| slots[0].as_list()?[2].as_list()).context("no node")?;
     let port = &mut Client::connect(format!("{}:{}", render(&node[0]), render(&node[1])), None).await?;
     expect(port, "MESH FINAL SREM j m = 1").await?;
+    assert_eq!(port.show(command!["MESH", "ONCE", "v", "MESH FINAL DEL", "k"]).await?, "1");
 
     cluster.relay.heal();
     for (key, cell) in keys.into_iter().cartesian_product([DEPOT, SHIP, "truck"]) {

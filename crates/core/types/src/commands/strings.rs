@@ -51,6 +51,11 @@ fn get(entry: &mut Entry) -> Outcome<Option<Blob>> {
 }
 
 fn replace(entry: &mut Entry, text: &[u8], life: Life) {
+    // That is a removal, which ends no seal.
+    if entry.is_veiled() && matches!(life, Life::Until(deadline_ms) if deadline_ms <= entry.clock_ms()) {
+        entry.delete();
+        return;
+    }
     // The key is to last, so concurrent increments under its deadline must last too.
     if life == Life::Endless && entry.deadline_ms().is_some() {
         entry.set_deadline(None);

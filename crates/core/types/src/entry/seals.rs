@@ -1,6 +1,6 @@
 //! How a command meets the [seals](crate::finals) of its key: it makes them, ends them, or clears what lost to them.
 
-use cellmesh_crdt::{Key, probe};
+use cellmesh_crdt::{Blob, Key, probe};
 
 use super::Entry;
 use crate::finals::{self, KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT};
@@ -72,10 +72,11 @@ impl Entry<'_> {
     /// `MESH FINAL DEL`. Says whether the key existed.
     pub(crate) fn delete_finally(&mut self) -> bool {
         let was_veiled = self.lift_veil();
+        let payload = finals::next_payload(&mut self.key.under, KEY_SEAL_UNIT);
         // The new seal stands for those that it has seen. Without them, a large key can be cleared at once.
         finals::unseal(&mut self.key.under, KEY_SEAL_UNIT);
         let existed = if was_veiled { self.delete() } else { parked::delete_shown(self) };
-        self.seal(KEY_SEAL_UNIT);
+        self.seal(KEY_SEAL_UNIT, payload);
         self.draw_veil();
         existed && !was_veiled
     }
@@ -83,12 +84,13 @@ impl Entry<'_> {
     /// `MESH FINAL` of a member. Says whether it showed.
     pub(crate) fn remove_finally(&mut self, unit_name: &[u8]) -> bool {
         let was_there = self.remove_unit(unit_name);
-        self.seal(unit_name);
+        let payload = finals::next_payload(&mut self.key.under, unit_name);
+        self.seal(unit_name, payload);
         was_there
     }
 
-    fn seal(&mut self, unit_name: &[u8]) {
-        finals::seal(&mut self.key.under, unit_name);
+    fn seal(&mut self, unit_name: &[u8], payload: Blob) {
+        finals::seal(&mut self.key.under, unit_name, payload);
         self.note_change_of(unit_name);
         self.tags.add(SEALED_MEMBERS_UNIT);
         self.has_seals = true;
@@ -101,6 +103,7 @@ impl Entry<'_> {
         self.behind_veil(|entry| {
             let is_hidden = |unit: &_| (is_veiled || finals::is_sealed(unit)) && index::is_occupied(unit);
             if entry.unit(unit_name).is_some_and(is_hidden) {
+                entry.begin_write();
                 removal::remove_unit(&mut entry.key.under, unit_name);
                 finals::forget_listing(&mut entry.key.under, KEY_SEAL_UNIT);
                 entry.note_change_of(unit_name);

@@ -13,6 +13,7 @@ use super::retired::Retired;
 use super::shroud::SHROUDS;
 use super::stretches::{Stretch, Stretches, only};
 use super::{EXPIRY_UNIT, Expiry};
+use crate::finals;
 use crate::kind::{Kind, scan_prefix};
 use crate::number::{self, Cut, Item, Number, Role, Run};
 
@@ -51,7 +52,7 @@ impl Held {
         let (has_life, mut count) = (lives().next().is_some(), 0);
         let has_stopped = scan_prefix(shown, b"", |unit| {
             let Some(kind) = Kind::of(unit) else { return ControlFlow::Continue(()) };
-            count += 1;
+            count += usize::from(!unit.parts.iter().all(finals::is_seal_part));
             is_dated &= count <= SMALL_KEY_UNITS;
             let edits = if kind == Kind::Document { unit.parts.len() } else { 0 };
             if has_life && count.max(edits) > SMALL_KEY_UNITS {

@@ -4,6 +4,7 @@ use cellmesh_crdt::{Key, KeyDelta, Part, Unit, Vector};
 
 use super::{KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT, has_losers, is_seal_part, is_sealed, may_have_seals, seals};
 use crate::entry::Entry;
+use crate::payload;
 
 /// Whether [`shown_change`] may differ for a write that this cell has made. One that only adds has ended any seal on its place.
 pub fn may_concern_seals(own_write: &KeyDelta) -> bool {
@@ -20,6 +21,8 @@ fn parts(delta: &KeyDelta) -> impl Iterator<Item = &Part> {
 pub fn shown_change(delta: &KeyDelta, before: &Vector, key: &mut dyn Key) -> Option<KeyDelta> {
     (may_have_seals(key) || parts(delta).any(is_seal_part)).then_some(())?;
     let was_sealed = |unit: &Unit| seals(unit).iter().any(|seal| before.has(seal.dot));
+    // What such a seal removes had lost already.
+    let is_repeat = |listed: &Unit| seals(listed).iter().filter_map(payload::decode).any(|old| before.has(old));
     let is_of_seals = |unit: &Unit| [KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT].contains(&&*unit.name);
     let mut shown = KeyDelta {
         position: delta.position,
@@ -31,15 +34,16 @@ pub fn shown_change(delta: &KeyDelta, before: &Vector, key: &mut dyn Key) -> Opt
         if key.unit(KEY_SEAL_UNIT).is_some_and(was_sealed) {
             return Some(KeyDelta { whole: false, ..shown });
         }
-        if delta.units.iter().any(|unit| *unit.name == *KEY_SEAL_UNIT && is_sealed(unit)) {
-            shown.whole |= !delta.units.iter().all(is_of_seals) || Entry::despite_loss(key, Entry::has_losers);
+        if let Some(listed) = delta.units.iter().find(|unit| *unit.name == *KEY_SEAL_UNIT && is_sealed(unit)) {
+            let has_removed = (delta.whole || !delta.units.iter().all(is_of_seals)) && !is_repeat(listed);
+            shown.whole = has_removed || Entry::despite_loss(key, Entry::has_losers);
             return Some(shown);
         }
     }
     let closings = key.closings();
     for listed in delta.units.iter().filter(|unit| !is_of_seals(unit)) {
         let (mut unit, stored) = (listed.clone(), key.unit(&listed.name));
-        unit.parts.retain(|part| !is_seal_part(part));
+        unit.parts.retain(|part| !is_seal_part(part) && !is_repeat(listed));
         if stored.is_some_and(was_sealed) {
             continue;
         }

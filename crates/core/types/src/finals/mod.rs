@@ -20,7 +20,7 @@ pub(crate) use self::commands::commands;
 pub use self::commands::{UNFINISHED_UPGRADE, fuse_final};
 pub use self::events::{may_concern_seals, shown_change};
 use crate::kind::{Kind, for_each_unit, scan_prefix};
-use crate::{index, number, value};
+use crate::{index, number, payload, value};
 
 /// The name of the unit that holds the seals of the whole key. It follows the deadlines', so a walk meets it before any value.
 pub const KEY_SEAL_UNIT: &[u8] = &[0, 1];
@@ -64,10 +64,16 @@ pub(crate) fn may_have_seals(key: &mut dyn Key) -> bool {
     index::tags(key).has_seals() && (is_key_sealed(key) || key.unit(SEALED_MEMBERS_UNIT).is_some())
 }
 
+/// The payload for a new seal of this place: the dot of one that it replaces, if any. Only [`shown_change`] reads it.
+pub(crate) fn next_payload(key: &mut dyn Key, unit_name: &[u8]) -> Blob {
+    let payload = |old: &Version| if old.dot.is_pending() { old.payload.clone() } else { payload::encode(&old.dot) };
+    key.unit(unit_name).and_then(|unit| seals(unit).first()).map(payload).unwrap_or_default()
+}
+
 /// Seals the unit of a member or of the whole key, once what it held is removed.
-pub(crate) fn seal(key: &mut dyn Key, unit_name: &[u8]) {
+pub(crate) fn seal(key: &mut dyn Key, unit_name: &[u8], payload: Blob) {
     let time_ms = key.hybrid_time_ms();
-    key.put(unit_name, SEALS, time_ms, Blob::default());
+    key.put(unit_name, SEALS, time_ms, payload);
     forget_listing(key, unit_name);
     if unit_name != KEY_SEAL_UNIT {
         key.put(SEALED_MEMBERS_UNIT, b"", 0, Blob::default());

@@ -71,7 +71,7 @@ fn an_element_that_would_go_back_ends_no_final_removal() {
     for (fill, pop, removal, left) in [
         (LIST, "LPOP {q}", "DEL {q}", "0"),
         (RANKED, "ZPOPMIN {q}", "DEL {q}", "0"),
-        (RANKED, "ZPOPMIN {q} 2", "ZREM {q} a", "4"),
+        (RANKED, "ZPOPMIN {q} 2", "ZREM {q} a", "3"),
     ] {
         let (mut world, [first, ..]) = filled(fill);
         world.hold_answers(first, FIELD, SECOND / 2);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::Actor;
 use cellmesh_types::collect::CONFLICT_KEPT_MS;
-use cellmesh_types::testing::Cell;
+use cellmesh_types::testing::{Cell, merge_all};
 use cellmesh_types::{Kind, conflicts};
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -257,6 +257,7 @@ fn run(seed: u64) {
 
 /// After the time for which conflicts are listed, no seal is left, and the key shows what it did.
 pub fn check_that_records_go(cells: &mut [Cell; 3], story: &[String]) {
+    merge_all(cells);
     cells.iter_mut().for_each(|cell| cell.clock_ms += CONFLICT_KEPT_MS);
     let shown = cells[1].run("KEY.READ k 0");
     collect(cells);

@@ -45,7 +45,7 @@ const READS: [&str; 5] = ["KEY.READ k 0", "EXISTS k", "XPENDING k g", "XLEN k", 
 /// Members that nothing writes. Their final removals must change nothing, though the key can then never be cleared at once.
 const IDLE_FINALS: [&str; 2] = ["MESH FINAL SREM k idle", "MESH FINAL HDEL k idle"];
 
-/// The final removals of the key that a cell has heard of, and those that it knows to be ended.
+/// The final removals of one place that a cell has heard of, and those that it knows to be ended.
 #[derive(Clone, Default)]
 struct Finals {
     made: BTreeSet<usize>,
@@ -66,6 +66,24 @@ fn blank_beside(cell: &Cell) -> Cell {
     let mut blank = Cell::new(Actor(8));
     blank.clock_ms = cell.clock_ms;
     blank
+}
+
+fn meet_and_tidy(cells: &mut [Cell; 3], twins: &mut [Cell; 3], finals: &mut [Finals; 3]) {
+    for cells in [cells, twins] {
+        merge_all(cells);
+        cells[0].with_key("k", |key| sweep_some(key, b""));
+        cells[0].with_key("k", |key| delete_expired(key, u64::MAX));
+        merge_all(cells);
+    }
+    *finals = [(); 3].map(|()| finals[0].with(&finals[1]).with(&finals[2]));
+}
+
+fn hear([at, other]: [usize; 2], cells: &mut [Cell; 3], twins: &mut [Cell; 3], finals: &mut [Finals; 3]) {
+    for cells in [cells, twins] {
+        let [listener, speaker] = cells.get_disjoint_mut([at, other]).unwrap();
+        listener.hear(speaker);
+    }
+    finals[at] = finals[at].with(&finals[other]);
 }
 
 fn check(cell: &mut Cell, twin: &mut Cell, finals: &Finals, story: &[String]) {
@@ -144,21 +162,11 @@ fn run(seed: u64) {
             }
             16 => {
                 story.push("all meet, and what has expired or was erased goes".into());
-                for cells in [&mut cells, &mut twins] {
-                    merge_all(cells);
-                    cells[0].with_key("k", |key| sweep_some(key, b""));
-                    cells[0].with_key("k", |key| delete_expired(key, u64::MAX));
-                    merge_all(cells);
-                }
-                finals = [(); 3].map(|()| finals[0].with(&finals[1]).with(&finals[2]));
+                meet_and_tidy(&mut cells, &mut twins, &mut finals);
             }
             _ if at != other => {
                 story.push(format!("it hears {other}"));
-                for cells in [&mut cells, &mut twins] {
-                    let [listener, speaker] = cells.get_disjoint_mut([at, other]).unwrap();
-                    listener.hear(speaker);
-                }
-                finals[at] = finals[at].with(&finals[other]);
+                hear([at, other], &mut cells, &mut twins, &mut finals);
             }
             _ => {}
         }
@@ -177,4 +185,77 @@ fn run(seed: u64) {
 #[test]
 fn a_cell_differs_from_its_twin_only_by_the_rule() {
     super::seeds(1500).for_each(run);
+}
+
+/// For each type whose members can have one: two writes, a removal, and a read.
+const MEMBER_COMMANDS: [[&str; 4]; 4] = [
+    ["HSET k @ #", "HINCRBY k @ #", "HDEL k @", "HGET k @"],
+    ["ZADD k # @", "ZINCRBY k # @", "ZREM k @", "ZSCORE k @"],
+    ["SADD k @", "SADD k @", "SREM k @", "SISMEMBER k @"],
+    ["EDGE.ADD k @ z #", "EDGE.ADD k @ z #", "EDGE.DEL k @ z", "EDGE.GET k @ z"],
+];
+
+/// The same for the member `m`. A twin goes by what has lost when it gives a write its deadline or ends an emptied key, so a
+/// step is left out where that would matter.
+fn run_with_member(seed: u64) {
+    let (mut random, mut cells, mut twins) = (StdRng::seed_from_u64(seed), play("merge"), play("merge"));
+    let (mut finals, mut story) = ([(); 3].map(|()| Finals::default()), vec![format!("seed {seed}")]);
+    let [assign, add, remove, read] = *MEMBER_COMMANDS.choose(&mut random).unwrap();
+    let absent = blank_beside(&cells[0]).run(read);
+    let value = |cell: &mut Cell, member| cell.run(&read.replace('@', member));
+    for step in 1..40 {
+        let ([at, other], passed_ms) = ([(); 2].map(|()| random.random_range(0..3)), random.random_range(1..9) * 100);
+        cells.iter_mut().chain(&mut twins).for_each(|cell| cell.clock_ms += passed_ms);
+        let (cell, twin, own) = (&mut cells[at], &mut twins[at], &mut finals[at]);
+        cell.deletions_max = if seed % 5 == 1 && random.random() { 0 } else { usize::MAX };
+        let has_loser = own.hold() && value(twin, "m") != absent;
+        let is_alike = cell.run("PEXPIRETIME k") == twin.run("PEXPIRETIME k");
+        let is_beside_others = value(twin, "n") != absent;
+        let member = *["m", "n"].choose(&mut random).unwrap();
+        let spell = |command: &str| command.replace('#', &step.to_string()).replace('@', member);
+        let mut run = |command: &str, plain: &[&str]| {
+            story.push(format!("{passed_ms} ms later, at {at}, erasing: {}: {command}", cell.deletions_max == 0));
+            cell.run(command);
+            plain.iter().for_each(|command| _ = twin.run(command));
+        };
+        match random.random_range(0..20) {
+            dice @ 0..7 if is_alike && (is_beside_others || !(has_loser || (own.hold() && member == "m"))) => {
+                let (write, ends) = (spell(if dice < 3 { assign } else { add }), own.hold() && member == "m");
+                // Only an assignment takes what has expired, too.
+                run(&write, &[&*spell(assign), &spell(remove), &write][if ends { 0 } else { 2 }..]);
+                if ends {
+                    own.ended = own.made.clone();
+                }
+            }
+            7..11 if is_beside_others || !has_loser => {
+                let life = LIVES.choose(&mut random).unwrap();
+                run(life, &[life]);
+            }
+            11 | 12 if is_beside_others || !has_loser => {
+                let removal = remove.replace('@', "m");
+                run(&format!("MESH FINAL {removal}"), &[&removal]);
+                own.made.insert(step);
+            }
+            13 => {
+                story.push(format!("{passed_ms} ms later, all meet, and what has expired or was erased goes"));
+                meet_and_tidy(&mut cells, &mut twins, &mut finals);
+            }
+            14.. if at != other => {
+                story.push(format!("{passed_ms} ms later, {at} hears {other}"));
+                hear([at, other], &mut cells, &mut twins, &mut finals);
+            }
+            _ => story.push(format!("{passed_ms} ms pass")),
+        }
+        let (cell, twin) = (&mut cells[at], &mut twins[at]);
+        assert_eq!(value(cell, "n"), value(twin, "n"), "{story:?}");
+        assert_eq!(value(cell, "m"), if finals[at].hold() { absent.clone() } else { value(twin, "m") }, "{story:?}");
+        let is_listed = cell.conflicts("k").iter().any(|lost| lost.starts_with('m'));
+        assert!(!finals[at].hold() || is_listed == (value(twin, "m") != absent), "{story:?}");
+    }
+    check_that_records_go(&mut cells, &story);
+}
+
+#[test]
+fn a_member_differs_from_its_twin_only_by_the_rule_whatever_the_deadlines() {
+    super::seeds(1500).for_each(run_with_member);
 }
