@@ -1,5 +1,7 @@
 """A clerk on a ship records deliveries through a blackout, and sees a tick beside each that has reached a depot.
 
+Then the depot cancels one while the ship is dark, and it stays cancelled though the clerk has edited it.
+
 Run `make example`, or with the program built and redis-py installed, `python3 examples/deliveries.py`.
 """
 
@@ -34,6 +36,24 @@ def show(title: str, cell: redis.Redis, due_ticks: list[int]) -> None:
     assert ticks == due_ticks, f"the ticks should be {due_ticks}"
 
 
+def cancel(cluster: LocalCluster, ship: redis.Redis) -> None:
+    """After a plain `DEL`, the clerk's edit would bring the delivery back with just that field."""
+    cluster.stop("depot")
+    ship.json().set(key_of(3), "$.status", "delayed")
+    cluster.stop("ship")
+    cluster.start("depot")
+    depot = cluster.connect("depot")
+    wait_until("the depot to start", lambda: depot.exists(key_of(3)))
+    depot.execute_command("MESH", "FINAL", "DEL", key_of(3))
+
+    cluster.start("ship")
+    wait_until("the cancellation", lambda: not ship.exists(key_of(3)) and not unsent(ship))
+    show("after the depot has cancelled the third", ship, [1, 1, 1])
+    [lost] = json.loads(depot.execute_command("MESH", "CONFLICTS", key_of(3)))
+    print(f"  too late: {lost['cell']} set {lost['path']} to {lost['value']}")
+    assert not depot.exists(key_of(3)), "it should stay cancelled"
+
+
 def main() -> None:
     with LocalCluster(core=["depot"], field={"ship": ["{coast}"]}) as cluster:
         ship = cluster.connect("ship")
@@ -56,6 +76,8 @@ def main() -> None:
         cluster.start("depot")
         wait_until("the ticks", lambda: not unsent(ship))
         show("back in reach", ship, [1, 1, 1])
+
+        cancel(cluster, ship)
 
 
 if __name__ == "__main__":
