@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use cellmesh_replica::{StorageError, Store, Table};
+use cellmesh_replica::{Readers, StorageError, Store, Table};
+use parking_lot::Mutex;
 
 use crate::blob_files::BlobFile;
 use crate::rocks::RocksStore;
@@ -20,6 +21,9 @@ const GROWTH_MIN: u64 = 3;
 const SMALL_SHARE: u64 = 4;
 /// A file counts as this much larger than it is, for the block that it takes and the time to open it.
 const FILE_COST_BYTES: u64 = 4096;
+/// An old store has many thousands, and a disk reads this many at once in about the time of one.
+const READERS_MAX: usize = 16;
+const FILES_PER_READER: usize = 64;
 /// The store's other writes wait while so many payloads are read.
 const PAYLOADS_PER_BATCH: usize = 32;
 
@@ -53,17 +57,22 @@ impl Joiner {
             self.due.clear();
             return Ok(0);
         }
-        let (mut files, mut cost_bytes, mut records) = (Vec::new(), 0, BTreeSet::new());
+        let (mut files, mut cost_bytes) = (Vec::new(), 0);
         while cost_bytes < full_bytes - full_bytes / SMALL_SHARE
             && let Some(file) = self.due.pop()
         {
-            // A compaction may have deleted it. What cannot be read stays where it is.
-            if let Err(error) = file.for_each_record(store.folder(), |key, bytes| _ = records.insert((key, bytes))) {
-                tracing::debug!(%error, file.number, "cannot join a blob file");
-            }
             cost_bytes += cost(files.push_mut(file));
         }
-        for batch in Vec::from_iter(records).chunks(PAYLOADS_PER_BATCH) {
+        // The system keeps the pages of tiny files for the reads below, which go one by one.
+        let records = Mutex::new(BTreeSet::new());
+        store.readers(files.len().div_ceil(FILES_PER_READER).min(READERS_MAX)).for_each(files.len(), &|index| {
+            // A compaction may have deleted it. What cannot be read stays where it is.
+            let (file, add) = (files[index], |key, bytes| _ = records.lock().insert((key, bytes)));
+            if let Err(error) = file.for_each_record(store.folder(), add) {
+                tracing::debug!(%error, file.number, "cannot join a blob file");
+            }
+        });
+        for batch in Vec::from_iter(records.into_inner()).chunks(PAYLOADS_PER_BATCH) {
             store.write_again(Table::Payloads, batch)?;
         }
         store.flush()?;

@@ -135,7 +135,10 @@ pub(crate) fn table_name(table: Table) -> &'static str {
 }
 
 fn database(config: &StoreConfig) -> Options {
-    let mut options = Options::default();
+    // The manifest is written anew once it has grown by a quarter. By default it would list files that were joined long ago,
+    // and the next start would try to delete each of them again.
+    let options = Options::default().get_options_from_string("max_manifest_space_amp_pct=25");
+    let mut options = options.expect("RocksDB knows the option");
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     // Its own log is off, so only this keeps the tables at one batch after a crash.
