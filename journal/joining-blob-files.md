@@ -41,7 +41,18 @@ One with 200,000 files, a quick build, cold caches and a crowded machine. One ru
 | one minute | 104,000 | 20 and 28 s | 215 MiB | 42 to 45% of a core, as the joining goes on |
 | 170 s | 86 | 3.6 s | 193 MiB | 10% |
 
-The aim was a start under 5 s and 5% of a core after one minute, and it is missed. The joining took half a core, so it seems to wait for cold reads, one file at a time. Reading ahead was not tried.
-The slow start in mid-joining was not traced: it may be the sync of a shared file system, or the deletion of leftover files. Nor was the 10%, of which RocksDB's flushing thread took over half.
+The aim was a start under 5 s and 5% of a core after one minute, and that missed it for two reasons.
+
+- **The joining waited for one cold file at a time.** Up to 16 threads now list the files' records, which leaves their pages for the reads that follow.
+- **The manifest remembered the files.** RocksDB writes a new one only at six times the size of the last, so it still had all 200,000. Each flush copied it to its spare, and the next start tried to delete every file again.
+  It is now written anew once it has grown by a quarter.
+
+| one run each, on a copy of such a store with cold pages | joined within | the next opening of the store | memory | 100 requests a second |
+| --- | --- | --- | --- | --- |
+| before | 61 s | 1.7 s | 196 MiB | 10% |
+| both | 24 s | 0.05 s | 82 MiB | 6% |
+
+None of those 6% follows the files: it is the requests, the log, and a profiler on a crowded machine. The copy shared its files by hard links, which makes deleting them cheaper than it would be.
+A start in mid-joining is still slow, and was not traced.
 
 The first run on such a store joined only 5,000 files in a minute. It had asked `/proc` for the disk's size, by way of the pinned folder's parent, and so made files of 256 KiB.

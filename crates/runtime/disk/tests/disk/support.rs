@@ -56,6 +56,9 @@ pub fn copy(from: &Path, to: &Path) {
     for file in files(from) {
         let copy = to.join(file.strip_prefix(from).expect("it is in the folder"));
         fs::create_dir_all(copy.parent().expect("it is in a folder")).expect("the folder is made");
-        fs::copy(file, copy).expect("the file is copied");
+        // After a flush that changes its options, RocksDB deletes an earlier list of them on another thread.
+        let is_outdated = || file.to_string_lossy().contains("/OPTIONS-") && !file.exists();
+        let copied = fs::copy(&file, copy);
+        assert!(copied.is_ok() || is_outdated(), "{file:?} is not copied: {copied:?}");
     }
 }
