@@ -50,7 +50,8 @@ In seed 356 a depot that had crashed told all others, but not the ships that tur
 
 - A dark ship's own messages are owed to nobody, and its subscribers are owed none.
 - A gap that a ship reports closes every channel, so it is believed only of a user who may use them all. Other users' overtaken messages close their subscribers when they come, after later ones.
-- A depot that crashes within one sync of its first message after a quiet second tells nobody. One that is down tells only when it is back, has a new disk or is retired.
+- A depot that crashes within one sync of its first message after a quiet second tells nobody (`messages::…neither_sent_nor_noted_…` is expected to fail). `PUBLISH` would have to wait for that sync, and be refused on a stuck disk.
+- One that is down tells only when it is back, has a new disk or is retired.
 
 ## A depot that is lost for good
 

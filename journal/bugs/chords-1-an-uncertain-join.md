@@ -26,6 +26,13 @@ Workers also exited on an `UNCERTAIN` of the `SET NX` by which they take their l
 | Give each decided transaction a token of the cell's own, which the next leader honours | It is right, but each would keep a receipt and a reply for days. And the second try must wait until the first can no longer start, which is past the time for a reply. |
 | Wait out the leader's silence, as a waiting pop does | It would save the joins of pauses under 2.5 s, and none of these. |
 
+**Tried** in the simulator, with the test's client doing what the cell would. The leader is paused for 4 s, at each of the first steps of a join.
+
+| the join is sent again | outcome |
+| --- | --- |
+| with no token, after another part has joined | At one moment of five, the first try had run. The other part and the second try both counted 3, so the callback would run twice. |
+| under a token | Always right. At four moments of seven the reply came after 1 s. At the other three, only the paused leader could say what the join had counted, and the reply came after 4.2 s. No connection waits so long. |
+
 What is left is a longer wait for clients that say that they have one, together with the token.
 
 **Tasks that ran twice** did not come again, so that lead is still untraced. By Celery's code, a task whose acknowledgement is lost stays listed and is queued again, as with Redis. No task was queued again in these runs.
