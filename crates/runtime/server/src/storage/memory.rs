@@ -26,6 +26,8 @@ const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
 /// Near the budget, threads [tidy](crate::tidying) this often.
 const TIDYING_GAP: Duration = Duration::from_millis(100);
+/// That frees tens of megabytes, so a large cell is not near with this much left. Its threads have many more pages to look at.
+const TIDYING_FREE_BYTES_MAX: usize = 128 * MIB;
 /// Libraries' threads do so only after so many of their slower allocations: the allocator's default, and its least near the budget.
 const TIDYING_ALLOCATIONS: [std::ffi::c_long; 2] = [10_000, 1000];
 /// A cell counts as handling large values for this long after it has lent much. A look may fall between two of them.
@@ -169,7 +171,7 @@ impl Governor {
             false => Keeping::Briefly,
         }
         .apply();
-        let is_near = free_bytes < 2 * margin_bytes;
+        let is_near = free_bytes < (margin_bytes / 4 * 5).min(TIDYING_FREE_BYTES_MAX);
         mimalloc::option_set(mi_option_generic_collect, TIDYING_ALLOCATIONS[usize::from(is_near)]);
         if is_near && self.asked_to_tidy_at.elapsed() >= TIDYING_GAP {
             tidying::ask();
