@@ -194,6 +194,16 @@ async fn large_keys_go_by_it_when_they_are_read_from_the_disk() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_few_members_are_found_among_very_many_removals() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let members = (0..MEMBERS).chunks(1000).into_iter().map(|mut chunk| chunk.join(" ")).collect_vec();
+    run_all(&cluster, DEPOT, members.iter().map(|members| format!("MESH FINAL SREM jobs {members}").into())).await?;
+    let steps = "SADD jobs 7 open = 2; SSCAN jobs 0 COUNT 1 = [0, [7, open]]; SREM jobs 7 = 1; SRANDMEMBER jobs = open;
+        SPOP jobs = open; EXISTS jobs = 0; SADD jobs new = 1; DEL jobs = 1; SSCAN jobs 0 = [0, []]";
+    expect(&mut cluster.connect(DEPOT).await?, steps).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn couriers_moves_and_backups_carry_it_and_an_undelete_ends_it() -> Result<()> {
     let (cluster, drive) = (start_unbalanced(2, 1, 1).await?, tempfile::tempdir()?);
     let slot = cluster.slot_of(DEPOT, "{east}").await?;

@@ -4,7 +4,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Closing, Key, Unit};
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
 use cellmesh_resp::{Reply, format_double};
 
 use crate::arguments::{Args, integer, keyword, value_of};
@@ -34,8 +34,12 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let size = index::count_up_to(entry.shown(), kind, if had_pages { 1 } else { ONE_PAGE_MEMBERS_MAX + 1 });
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
-    let describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
-    if had_pages || size > ONE_PAGE_MEMBERS_MAX || fills_a_page(entry, kind, &options) {
+    let mut describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
+    let few = (cursor == 0).then(|| index::few_members(entry.shown(), kind)).flatten();
+    let mut weight = |name: &Blob| entry.unit(name).map_or(0, |unit| options.weight(unit));
+    if let Some(names) = few.filter(|names| names.iter().map(&mut weight).sum::<usize>() < PAGE_BYTES) {
+        names.iter().for_each(|name| entry.unit(name).into_iter().for_each(&mut describe));
+    } else if had_pages || size > ONE_PAGE_MEMBERS_MAX || fills_a_page(entry, kind, &options) {
         next_cursor = page(entry, kind, cursor, &options, describe);
     } else if kind == Kind::Ranked {
         for item in

@@ -1,10 +1,14 @@
 //! What a change to a key with seals amounts to, for those who are told of changes.
 
+use std::ops::ControlFlow;
+
 use cellmesh_crdt::{Key, KeyDelta, Part, Unit, Vector};
 
 use super::{KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT, has_losers, is_seal_part, is_sealed, may_have_seals, seals};
 use crate::entry::Entry;
-use crate::payload;
+use crate::index::is_occupied;
+use crate::kind::{Kind, scan_prefix};
+use crate::{payload, value};
 
 /// Whether [`shown_change`] may differ for a write that this cell has made. One that only adds has ended any seal on its place.
 pub fn may_concern_seals(own_write: &KeyDelta) -> bool {
@@ -52,5 +56,24 @@ pub fn shown_change(delta: &KeyDelta, before: &Vector, key: &mut dyn Key) -> Opt
         }
         shown.units.extend((!unit.parts.is_empty()).then_some(unit));
     }
+    let has_ended = delta.units.iter().any(|unit| *unit.name == *KEY_SEAL_UNIT && !is_sealed(unit));
+    // The value that ended the seal may be gone again, and what had lost to it then appears.
+    if has_ended
+        && let Some(first) = first_shown(key)
+        && !shown.units.iter().any(|it| Kind::of(it) == Kind::of(&first) && is_occupied(it))
+    {
+        shown.units = [first].into();
+    }
     Some(shown)
+}
+
+fn first_shown(key: &mut dyn Key) -> Option<Unit> {
+    Entry::despite_loss(key, |entry| {
+        let (kind, closings, mut first) = (entry.kind()?, entry.closings(), None);
+        scan_prefix(entry, &[kind.tag()], |unit| {
+            first = value::is_visible(unit, &closings).then(|| unit.clone());
+            if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        first
+    })
 }

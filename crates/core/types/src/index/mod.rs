@@ -25,7 +25,7 @@ pub(crate) use self::orders::Scored;
 use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
-pub(crate) use self::remains::{Occupied, few_occupied, is_occupied, note_vacancy};
+pub(crate) use self::remains::{Occupied, few_members, few_occupied, is_occupied, note_vacancy};
 pub(crate) use self::sorted::sorted;
 pub use self::stored::derive;
 pub(crate) use self::stored::{has_sealed_member, numbered_count, occupied_sealed_members};
@@ -155,6 +155,9 @@ pub(crate) fn pick(key: &mut dyn Key, kind: Kind, choose: impl FnOnce(usize) -> 
         let order = order(key, kind, |indexes| &mut indexes.by_hash);
         let chosen = choose(order.len()).into_iter().flat_map(|number| order.range(number..number + 1));
         return chosen.map(|item| item.member.clone()).collect();
+    }
+    if let Some(names) = few_members(key, kind) {
+        return choose(names.len()).into_iter().map(|number| names[number].slice(1..)).collect();
     }
     let numbers = choose(count(key, kind));
     let kept = of(key).milestones.take().filter(|milestones| milestones.kind == kind);

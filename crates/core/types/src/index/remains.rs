@@ -1,4 +1,4 @@
-//! Finding the few members of a large key among the many deleted numbers that wait for a round.
+//! Finding the few members of a large key among the many deleted numbers and seals that wait for a round.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Index, Key, Unit};
 use super::stored;
 use crate::kind::{Kind, for_each_unit};
 use crate::number::{self, Item, Role};
+use crate::value;
 
 /// With more units than this for each member, the members' names are kept.
 const UNITS_PER_MEMBER_MAX: usize = 8;
@@ -53,6 +54,15 @@ pub(crate) fn note_vacancy(key: &mut dyn Key) {
     if stored::trusted(key).is_some_and(|index| Kind::ALL.into_iter().all(|kind| shown(index, kind) == 0)) {
         super::of(key).occupied.get_or_insert_default();
     }
+}
+
+/// The names of a type's members that show, in order, if the key is large and has only a handful.
+pub(crate) fn few_members(key: &mut dyn Key, kind: Kind) -> Option<Vec<Blob>> {
+    const MEMBERS_MAX: usize = 128;
+    stored::trusted(key).filter(|index| stored::count(*index, kind) <= MEMBERS_MAX)?;
+    let (mut names, closings) = (few_occupied(key)?, key.closings());
+    names.retain(|name| name[0] == kind.tag() && key.unit(name).is_some_and(|unit| value::is_visible(unit, &closings)));
+    Some(names)
 }
 
 /// The names of the units that hold a value, in order, if the key is large and they are few of its units.

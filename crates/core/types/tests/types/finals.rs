@@ -340,6 +340,7 @@ fn events_go_by_the_result() {
         ("a: MESH FINAL SREM k m; b: SADD k m; merge; b: MESH FINAL SREM k m", None, &[]),
         ("a: SET k 1; merge; b: MESH FINAL DEL k; b: MESH FINAL DEL k", None, &["del"]),
         ("b: MESH FINAL DEL k; merge; a: SET k 1; b: MESH FINAL DEL k", None, &["del"]),
+        ("b: MESH FINAL DEL k; a: HSET k f 1; a hears b; b: SET k 1; b: DEL k", None, &["hset"]),
         ("a: MESH FINAL DEL k; b: SET k 1; merge", Some("SET k 2"), &["set"]),
         ("a: MESH FINAL HDEL k f", Some("HINCRBY k f 1"), &["hincrby"]),
     ] {
