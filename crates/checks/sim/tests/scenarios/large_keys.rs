@@ -4,7 +4,7 @@ use cellmesh_crdt::{Actor, Closing, Dot, Key, Now, Position, RING, Spans, Vector
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Config, LargeKeys, Replica, Source, Verdict};
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, collect};
+use cellmesh_types::{Command, collect, conflicts, fuse_final};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -86,9 +86,10 @@ impl Cell {
     }
 
     fn run(&self, line: &str, unix_ms: u64) -> Reply {
-        let args = line.split(' ').map(str::as_bytes).collect_vec();
+        let mut args = line.split(' ').map(str::as_bytes).collect();
+        fuse_final(&mut args, 0);
         let command = Command::find(args[0]).expect("a data command");
-        self.with_key(line.split(' ').nth(1).expect("a key"), unix_ms, |key| command.run(&args, &mut [key]))
+        self.with_key(str::from_utf8(args[1]).expect("a key"), unix_ms, |key| command.run(&args, &mut [key]))
     }
 
     fn tell(&mut self, other: &Self) {
@@ -129,7 +130,16 @@ fn fill_in(template: &str, random: &mut StdRng) -> String {
 
 #[test]
 fn answers_stay_the_same_through_merges_evictions_and_restarts() {
-    for seed in 0..24 {
+    compare_answers(0..24, false);
+}
+
+#[test]
+fn answers_and_conflicts_stay_the_same_beside_final_removals() {
+    compare_answers(0..12, true);
+}
+
+fn compare_answers(seeds: std::ops::Range<u64>, has_finals: bool) {
+    for seed in seeds {
         let mut random = StdRng::seed_from_u64(seed);
         let small = indexed([1, 20_000, 100_000][seed as usize % 3], [32, 64, 256, 1024][seed as usize % 4]);
         // Half of the runs begin as an older release did, with no index.
@@ -143,6 +153,18 @@ fn answers_stay_the_same_through_merges_evictions_and_restarts() {
                 _ => &READS,
             };
             let line = fill_in(templates.choose(&mut random).expect("there are some"), &mut random);
+            let is_removal = ["DEL ", "HDEL ", "ZREM ", "EDGE.DEL "].iter().any(|name| line.starts_with(name));
+            let line = if has_finals && is_removal && random.random() { format!("MESH FINAL {line}") } else { line };
+            // A page counts what deletions have left, and only a key with an index is erased for its seals.
+            let line = if has_finals { line.replace("COUNT 7", "COUNT 999") } else { line };
+            for key in ["z", "h", "s", "g"].into_iter().filter(|_| has_finals && step % 200 == 0) {
+                let listed =
+                    |cell: &Cell| cell.with_key(key, step, conflicts).into_iter().map(|it| (it.path, it.value));
+                assert!(
+                    listed(&worlds[0][at]).eq(listed(&worlds[1][at])),
+                    "seed {seed}, step {step}: conflicts of {key}"
+                );
+            }
             let [right, found] = worlds.each_ref().map(|cells| format!("{:?}", cells[at].run(&line, step)));
             assert_eq!(found, right, "seed {seed}, step {step}: {line}");
             for ([one, other], config) in worlds.iter_mut().zip([&plain(), &small]) {
