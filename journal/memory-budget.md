@@ -115,6 +115,9 @@ So the peak follows the number of threads, and a crowded machine starts more spa
 | before | 240 to 261 | 4,460 |
 | after | 233 to 237 | 1,000 |
 
-They read less since their page cache has what they leave. The program's code is 52 to 61 MiB of each peak in these quick builds.
+That row tidied within two margins of the budget, which a depot of 4 GiB is in for good, and a shorter pair of runs put the price at about 8% of the processor time.
+So it now begins at a margin and a quarter, and at 128 MiB at most. With 6 million counters the peaks were then 224 to 232 MiB, against 234 to 239 with no tidying, in the same time.
+
+They probably read less since their page cache has what they leave. The program's code is 52 to 61 MiB of each peak in these quick builds.
 The bystanders' slow answers were no stall of the store. Five cells filled the three cores, and the load times each request from when it was due, on 32 connections.
 So once an answer takes 32 ms on average, the queue grows in the load itself: its p99 was 0.2 s, 1.6 s, and 18 s with other work on those cores.
