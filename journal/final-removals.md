@@ -38,7 +38,25 @@ the listing would then name the keeper and not the ship.
 - A second `FINAL` that cleared losers was announced as a deletion. A seal now names the one that it replaces.
 - The first version took a large key with seals for one with a deadline, and looked at each seal whenever the key was emptied. The index now lists the seals with losers apart.
 
-`random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time.
+`random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time, and the trial `finals` checks real cells under faults.
+With plain removals in its place, 317 of that trial's 7,980 checks fail.
+
+The twins are exact only to about one history in 25,000, and the tests run the first 1,500. Seed 23266 of the first and 25541 of the second differ by what a plain write does in passing: emptying a list
+that has any other unit clears its lost edits, and removing a counter puts its cell's earlier writes under the longer life. Neither shows a value that a seal should hide.
+
+## What it costs
+
+Instructions for one command in a replica on a memory disk, by callgrind on the quick profile, for keys with no seal. The bytes stored are the same.
+
+| | `GET` | `SET` | `INCR` | `HGET` | `HSET` | `HINCRBY` | `SADD` | `SCARD` | `ZADD` | `ZRANK` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 5,021 | 9,029 | 14,423 | 5,169 | 10,966 | 16,366 | 10,001 | 5,005 | 12,423 | 7,464 |
+| after | 5,106 | 9,125 | 14,658 | 5,226 | 11,095 | 16,613 | 10,167 | 5,020 | 12,621 | 7,522 |
+
+That is 0.3 to 1.7% more, and includes other changes between the two commits. No lookup is added: the key's tags, which every command reads, say whether it has seals.
+
+With 30 members among 100,000 seals, random members, scans and `DEL` first took 37 to 127 ms, since they stepped over every seal. They now use the names that are kept for deleted counters, and take about 0.2 ms.
+`MESH CONFLICTS` still walks them, in 100 ms.
 
 ## Choices that the wording left open
 
