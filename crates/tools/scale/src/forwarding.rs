@@ -31,7 +31,8 @@ pub struct Forwarding {
 impl Forwarding {
     /// A link keeps the least round trip that it has had, so the lines are shaped first.
     pub async fn start(&self, plan: ClusterPlan) -> Result<Cluster> {
-        let cluster = Cluster::provision(plan).await?;
+        let serve_arguments = ["--threads=4", "--memory=512MiB"].map(String::from).into();
+        let cluster = Cluster::provision(ClusterPlan { serve_arguments, ..plan }).await?;
         let shape = Shape { bytes_per_second: None, round_trip: Duration::from_millis(self.round_trip_ms) / 2 };
         cluster.names().iter().for_each(|cell| cluster.relay.shape(cell, shape));
         cluster.serve_all().await.map(|()| cluster)

@@ -60,7 +60,9 @@ impl Reported {
                     report_lsn.max(if self.report_range(range, (&known, lsn), message) { lsn } else { Lsn::default() });
                 continue;
             }
-            let parts = self.parts_to_report(&whole, positions, replica, reads_ahead).filter(|_| !batch.has_walked);
+            let parts = self
+                .parts_to_report(&whole, positions, &replica.published().knowledge, reads_ahead)
+                .filter(|_| !batch.has_walked);
             for span in parts.as_deref().unwrap_or(std::slice::from_ref(&whole)) {
                 let (mut known, lsn) = replica.known_since(span, since);
                 if !batch.fetched.is_empty() {
@@ -90,19 +92,16 @@ impl Reported {
         &self,
         range: &Span,
         positions: &[(Position, Lsn)],
-        replica: &Replica,
+        known: &Knowledge,
         reads_ahead: bool,
     ) -> Option<Vec<Span>> {
-        let known = replica.published().knowledge;
         let has_more = |knowledge: &Knowledge, count| knowledge.stretches_over(range.clone()).nth(count).is_some();
         // A report on the whole range is what joins the stretches again.
-        (has_more(&known, STRETCHES_MAX) || (reads_ahead && has_more(&self.pieces, TOLD_STRETCHES_MAX))).then(|| {
+        (has_more(known, STRETCHES_MAX) || (reads_ahead && has_more(&self.pieces, TOLD_STRETCHES_MAX))).then(|| {
             // A part is as wide as it can be with no other border in it, so that it adds none of its own.
             let part = |(at, _): &(Position, Lsn)| {
                 let at = Border::around(*at..=*at);
-                [&*known, &self.pieces]
-                    .into_iter()
-                    .try_fold(range.clone(), |part, it| overlap(&part, &widened(&at, it)))
+                [known, &self.pieces].into_iter().try_fold(range.clone(), |part, it| overlap(&part, &widened(&at, it)))
             };
             Spans::from_iter(positions.iter().filter_map(part)).iter().cloned().collect()
         })
@@ -146,4 +145,45 @@ impl Reported {
 fn widened(span: &Span, knowledge: &Knowledge) -> Span {
     let hull = |all: Span, its: Span| all.start.min(its.start)..all.end.max(its.end);
     knowledge.stretches_over(span.clone()).cloned().reduce(hull).map_or(RING.clone(), |all| hull(all, span.clone()))
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot};
+
+    use super::*;
+
+    fn up_to(sequence: u64) -> Vector {
+        (1..=280).map(|actor| Dot { actor: Actor(actor), sequence }).collect()
+    }
+
+    fn positions(first: u64, last: u64) -> Span {
+        Border::around(Position(first)..=Position(last))
+    }
+
+    /// Every hundredth of the first positions is ahead of the others.
+    fn cut_up(count: u64) -> Knowledge {
+        let mut known = Knowledge::from(vec![(RING.clone(), up_to(1))]);
+        (1..=count).for_each(|index| known.set(positions(index * 100, index * 100), up_to(2)));
+        known
+    }
+
+    #[test]
+    fn of_a_range_that_is_cut_up_only_the_stretches_of_the_answers_are_told() {
+        let answers = [150, 300].map(|at| (Position(at), Lsn::MAX));
+        let told_evenly = Reported { pieces: cut_up(0), ..Reported::default() };
+        for reported in [Reported::default(), told_evenly] {
+            let parts = reported.parts_to_report(&RING, &answers, &cut_up(20), false);
+            assert_eq!(parts, Some(vec![positions(101, 199), positions(300, 300)]));
+            assert_eq!(reported.parts_to_report(&RING, &answers, &cut_up(2), false), None);
+        }
+    }
+
+    #[test]
+    fn a_stretch_takes_one_entry_in_however_many_pieces_it_was_told() {
+        let (mut reported, mut report) = (Reported { pieces: cut_up(20), ..Reported::default() }, Knowledge::default());
+        let known = Knowledge::from(vec![(RING.clone(), up_to(2))]);
+        assert!(reported.report_pieces(&known, &mut report));
+        assert_eq!([&report, &reported.pieces], [&known; 2]);
+    }
 }
