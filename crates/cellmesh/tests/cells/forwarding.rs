@@ -319,3 +319,23 @@ async fn few_values_that_cross_a_thin_far_link_come_too_late() -> Result<()> {
     let is_served = count > CARRIED_VALUES * 3 / 4;
     may_fail("in time", is_served.then_some(()).with_context(|| format!("{count} of {CARRIED_VALUES} came in time")))
 }
+
+/// Nine busy links that are 2 ms long make the first depot keep a beat.
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelines_through_a_depot_with_many_busy_links_run_in_order() -> Result<()> {
+    let cluster = Cluster::provision(plan(10, 0)).await?;
+    let shape = Shape { bytes_per_second: None, round_trip: Duration::from_millis(1) };
+    cluster.names().iter().for_each(|cell| cluster.relay.shape(cell, shape));
+    cluster.serve_all().await?;
+    let count = async |client_number: usize| {
+        let mut client = cluster.connect("core-1").await?;
+        let keys = (0..20).map(|number| format!("count:{client_number}:{number}"));
+        let requests = Vec::from_iter(keys.flat_map(|key| [command!["INCR", &key], command!["GET", &key]]));
+        for round in 1..=100 {
+            let replies = Vec::from_iter(client.pipeline(&requests).await?.iter().map(render));
+            ensure!(replies.iter().all(|reply| *reply == round.to_string()), "round {round} gave {replies:?}");
+        }
+        Ok(())
+    };
+    try_join_all((0..8).map(count)).await.map(drop)
+}
