@@ -123,7 +123,6 @@ What is left is three tables that each request enters and leaves, and a sighting
 - **Scripts, tokens and stock are not steered.** A script that may write goes to its leader anyway. A token's repeat and a take belong at the cell that has the receipt or the share.
 - **The first of three homes relays for the others,** until its links have been slow for 0.75 to 2 s. A home passes on whatever it merges, so three links would carry each write four times in place of two.
   They would need frames that leave out what the third home sends itself.
-- **A home that is outrun still slows the others' writers,** once it lags by 3 s. No storm has shown that yet.
 
 - **A plain write to a held key still waits for a lost decision on that key.** A write that got `UNCERTAIN` must take effect before the cell's later ones, or never. It can start until its lease ends, and a later removal takes only what it has seen.
   So one of the two promises has to give. A later time would do only between two assignments, and would beat other cells' writes for that long.
