@@ -34,6 +34,8 @@ const HYSTERESIS: f64 = 1.5;
 /// How long the effort does not rise after the link was found with room. It doubles each time.
 const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(60);
+/// On a link that may be billed, each second of it costs far more than another try does.
+const DEAR_HOLD_MAX: Duration = Duration::from_secs(8);
 /// The same for the model after the receiver was found behind.
 const MODEL_HOLD_MIN: Duration = Duration::from_secs(2);
 /// A link that has had no backlog for this long forgets the last.
@@ -75,6 +77,8 @@ pub(super) struct Level {
     unseen_bytes: Option<usize>,
     /// When the last period ended, and its rate.
     last_period: Option<(Duration, f64)>,
+    /// Whether the link was full in it.
+    was_full: bool,
     hold: Duration,
     held_until: Duration,
     model_hold: Duration,
@@ -155,6 +159,7 @@ impl Level {
             period,
             unseen_bytes,
             last_period,
+            was_full: false,
             hold,
             held_until,
             model_hold: MODEL_HOLD_MIN,
@@ -241,11 +246,16 @@ impl Level {
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
         let is_unbilled = self.round_trip < LOCAL_ROUND_TRIP && strongest_for(self.best_rate) < Effort::Usual;
+        let is_full = 2 * period.timely_bytes >= period.bytes;
+        let was_full = std::mem::replace(&mut self.was_full, is_full);
         self.effort = if is_unbilled && self.best_rate >= LIGHTEST_FACTOR * rate {
             // Compressing costs both ends more than all else, and can itself keep the rate as low as that of a billed link.
             Effort::Lightest
-        } else if 2 * period.timely_bytes >= period.bytes {
+        } else if is_full {
             self.for_full_link(rate, means, now)
+        } else if was_full && self.effort == Effort::Strongest {
+            // A sender that makes up for one pause does not rest either.
+            self.effort.min(means.effort_for(rate / HYSTERESIS))
         } else if self.bytes_are_dear && 2 * period.rested >= lasted {
             // It waits for its peer or its turn on the line, so the rate says little about the link.
             self.effort.min(means.effort_for(rate / HYSTERESIS))
@@ -278,7 +288,7 @@ impl Level {
     fn for_link_with_room(&mut self, rate: f64, now: Duration) -> Effort {
         if now >= self.held_until {
             self.held_until = now + self.hold;
-            self.hold = (2 * self.hold).min(HOLD_MAX);
+            self.hold = (2 * self.hold).min(if self.bytes_are_dear { DEAR_HOLD_MAX } else { HOLD_MAX });
         }
         if !self.bytes_are_dear || strongest_for(rate) < Effort::Usual {
             return Effort::Lightest;
@@ -397,6 +407,19 @@ mod tests {
         let phases = [(9, 250_000, Limit::LinkSync), (2, 100_000, Limit::Sender), (9, 250_000, Limit::LinkSync)];
         let efforts = efforts(Means { slowdown: 12.0, ..AMPLE }, phases);
         assert_eq!(efforts, [Effort::Strongest, Effort::Light, Effort::Strongest]);
+    }
+
+    #[test]
+    fn one_pause_does_not_cost_the_model_and_many_cost_it_for_seconds() {
+        let mut level = Level::new(true);
+        for now in (1..400).map(|steps| STEP * steps) {
+            let is_late = (300..320).contains(&now.as_millis().div_ceil(10));
+            level.note_batch(2500, Some(AMPLE), now);
+            level.note_path(Path { queued_bytes: if is_late { 0 } else { 5000 }, ..Path::default() }, now + STEP);
+            assert!(now < 100 * STEP || level.get() == Effort::Strongest, "at {now:?}");
+        }
+        let phases = [(1, 250_000, Limit::LinkSync), (70, 100_000, Limit::Sender), (9, 250_000, Limit::LinkSync)];
+        assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Strongest]);
     }
 
     #[test]
