@@ -27,9 +27,28 @@ So the first step is the cause, and the others keep the cluster from recovering.
 
 Ignoring the blame of a link was tried alone first, and changed nothing in that test. A limping hub adds no links, so its idle ones looked sound, and the others still counted on it.
 
+**A second run with all of these collapsed in the same way,** on hosts that withheld 20% on average. Nothing futile was large at its onset: the moves add a quarter to depots that are full.
+Three homes of the tag had 0.8 processors for syncing and backlogs of 100 to 170 MB, and kept their ships.
+
+## Ships leave a home that lags
+
+Such a home sends its ships writes that are nearly due, so they fetch, and it holds back their own. The hard part is a sign that only the limping home shows.
+
+| sign | why not |
+| --- | --- |
+| The home calls itself slow. | That flaps, also on sound hosts. |
+| Its links count as slow. | So do all links with a move's backlog. |
+| The ship lacks old writes. | So do all ships, while any home is late with its own. They would all change homes in vain. |
+| The home lacks writes that a linked home has had for 10 s. | So does each partner of a home that is late in sending. |
+| **The same, for the writes of most of the range's replicas** | Chosen. A late sender holds back only its own and its ships'. |
+
+The home tells the range's holders that it takes no merges, which ships of 0.7.0 understand too. It tells those that are not attached as well, or they would go back and forth between two such homes.
+In the simulator, with five homes and eight ships, the ships of a home that lags leave it, and come back a minute after it has caught up. No other ship moves, also when a home is late in sending. This has not run on real cells.
+
 ## What stays
 
-- **Ships stay with a home that lags.** They leave only one that takes no merges. We found no sign that tells a limping home from one that passes a return on, and ships that fled those would send their backlogs twice.
+- **Moves start however short a depot is.** Three fills at once are the limit at each, and all copies of a slot move together. Fewer at a depot that lags were not tried.
+- **A range with under five homes keeps its ships at one that lags.** Homes also lag while they pass a return on, and ships that fled those would send their backlogs twice.
 - **Words are dear once knowledge is cut up.** Dating took 6.5% of a home's host, and reading and writing the dates 4.7%. By reading, a word dates each writer from the lowest of its stretches to the highest, for every piece of every step, and so repeats the whole lag each second.
   Dating a tag's pieces together would end that, but makes some writes due early, which breaks the first minute. Not repeating dates is unsafe, since a piece may learn an earlier one.
 - **A full inbox of words or fetches closes its links.** Both are compressed as streams, so no message can be dropped.

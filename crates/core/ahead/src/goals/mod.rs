@@ -30,6 +30,7 @@ mod dating;
 mod doubts;
 mod expected;
 mod inventory;
+mod lag;
 mod ledger;
 mod losses;
 mod news;
