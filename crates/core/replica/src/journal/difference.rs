@@ -96,7 +96,7 @@ impl Journal {
         span.end = pieces.take_while(|(_, next)| *next == floor).last().map_or(first_end, |(end, _)| end);
 
         let (mut marks, mut read_bytes) = (Vec::<Mark>::new(), 0);
-        for sections in leaf.pages(&span, base) {
+        for sections in leaf.pages(&*stored.rows, &span, base)? {
             let mut sections = sections.inspect(|section| read_bytes += section.0.len());
             let (mut run, mut last_count, wanted) = (0, 0, span.clone());
             let mut visit = |mark: Mark| {

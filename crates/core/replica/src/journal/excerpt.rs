@@ -25,7 +25,7 @@ impl Snapshot {
         let of = |journal: &Journal| {
             let (mut marks, mut floor) = (Vec::new(), Knowledge::default());
             for leaf in &journal.leaves[journal.leaves_over(span)] {
-                let pages = leaf.read(&*self.stored.rows, 0..leaf.page_bytes.len())?;
+                let pages = leaf.read(&*self.stored.rows, 0..leaf.pages.len())?;
                 pages.iter().try_for_each(|page| read_within(page, span, &mut marks, &mut floor))?;
             }
             if journal.leaves.is_empty() {

@@ -27,7 +27,7 @@ mod upkeep;
 mod written;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Removal, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,7 @@ pub use self::backfill::{BLOCK_UNITS, Block};
 pub use self::difference::{ChangedKeys, Difference};
 pub use self::excerpt::Excerpt;
 use self::mark::Mark;
+use self::open::Gist;
 pub(crate) use self::open::OpenLeaves;
 pub use self::sample::Sample;
 use self::upkeep::Upkeep;
@@ -76,25 +77,36 @@ struct Journal {
 struct Leaf {
     id: u64,
     start: Border,
-    /// The size of each page, the oldest first.
-    page_bytes: Vec<usize>,
+    /// The oldest first.
+    pages: Vec<Page>,
     /// What was written in its span since the last flush. The store's estimates leave that out.
     #[serde(skip)]
     unflushed_bytes: u64,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct Page {
+    bytes: usize,
+    /// All snapshots share it. It is known once this run has written or read the page.
+    #[serde(skip)]
+    gist: Arc<OnceLock<Option<Gist>>>,
+}
+
 impl Leaf {
     fn bytes(&self) -> usize {
-        self.page_bytes.iter().sum()
+        self.pages.iter().map(|page| page.bytes).sum()
     }
 
     fn row(&self, page: usize) -> Vec<u8> {
         row_key::of_journal(&[&self.id.to_be_bytes()[..], &(page as u16).to_be_bytes()].concat())
     }
 
+    fn read_page(&self, rows: &dyn Rows, page: usize) -> Result<Blob, StorageError> {
+        rows.get(Table::Items, &self.row(page))?.ok_or_else(|| damaged("a journal lacks a page"))
+    }
+
     fn read(&self, rows: &dyn Rows, pages: Range<usize>) -> Result<Vec<Blob>, StorageError> {
-        let read = |page| rows.get(Table::Items, &self.row(page))?.ok_or_else(|| damaged("a journal lacks a page"));
-        pages.map(read).collect()
+        pages.map(|page| self.read_page(rows, page)).collect()
     }
 }
 

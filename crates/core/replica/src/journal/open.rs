@@ -1,16 +1,16 @@
 //! Leaves that are open for reading.
 //!
 //! Knowledge may be in thousands of stretches, and each is looked up by itself. So a snapshot keeps its last few leaves
-//! in memory, with their floors decoded and their sections listed.
+//! in memory, with their floors decoded and the sections listed of the pages that a reader has needed.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cellmesh_crdt::{Blob, Dot, Knowledge, Position, Span, Vector};
 use parking_lot::Mutex;
 
-use super::Leaf;
+use super::{Leaf, Page};
 use super::mark::positions;
 use super::page::{self, Sections};
 use crate::StorageError;
@@ -24,7 +24,14 @@ pub(crate) struct OpenLeaves(Mutex<VecDeque<(u64, Arc<OpenLeaf>)>>);
 
 pub(super) struct OpenLeaf {
     pub floor: Knowledge,
-    pages: Vec<(Blob, Vec<Section>)>,
+    leaf: Leaf,
+    /// Those that have been read.
+    pages: Vec<OnceLock<OpenPage>>,
+}
+
+struct OpenPage {
+    bytes: Blob,
+    sections: Vec<Section>,
 }
 
 /// Where a section lies in its page, and what it is about.
@@ -34,18 +41,58 @@ pub(super) struct Section {
     pub positions: (Position, Position),
 }
 
+/// What lets a reader pass over a page unread. Most of a journal is far older than what a reader lacks.
+pub(super) struct Gist {
+    floor: Knowledge,
+    newest: Vector,
+}
+
+impl Gist {
+    /// There is none where it would take more than a small share of the page's size.
+    pub fn of(page: &[u8]) -> Result<Option<Self>, StorageError> {
+        const SHARE: usize = 16;
+        let (floor, sections) = page::open(page)?;
+        let newest: Vector = sections.list(page.len())?.iter().map(|section| section.newest).collect();
+        let bytes = floor.memory_bytes() + newest.memory_bytes();
+        Ok((SHARE * bytes <= page.len()).then_some(Self { floor, newest }))
+    }
+}
+
+impl OpenPage {
+    /// Also returns its floor.
+    fn read(leaf: &Leaf, index: usize, rows: &dyn Rows) -> Result<(Self, Knowledge), StorageError> {
+        let bytes = leaf.read_page(rows, index)?;
+        let (floor, sections) = page::open(&bytes)?;
+        let sections = sections.list(bytes.len())?;
+        if leaf.pages[index].gist.get().is_none() {
+            _ = leaf.pages[index].gist.set(Gist::of(&bytes)?);
+        }
+        Ok((Self { bytes, sections }, floor))
+    }
+}
+
+impl Page {
+    fn gist(&self) -> Option<&Gist> {
+        self.gist.get()?.as_ref()
+    }
+}
+
 impl OpenLeaves {
     /// `rows` must be the same in every call.
     pub(super) fn get(&self, leaf: &Leaf, rows: &dyn Rows) -> Result<Arc<OpenLeaf>, StorageError> {
         if let Some((_, open)) = self.0.lock().iter().find(|(id, _)| *id == leaf.id) {
             return Ok(open.clone());
         }
-        let mut open = OpenLeaf { floor: Knowledge::default(), pages: Vec::new() };
-        for page in leaf.read(rows, 0..leaf.page_bytes.len())? {
-            let (floor, sections) = page::open(&page)?;
-            open.floor.join(&floor);
-            let sections = sections.list(page.len())?;
-            open.pages.push((page, sections));
+        let mut open = OpenLeaf { floor: Knowledge::default(), leaf: leaf.clone(), pages: Vec::new() };
+        for (index, page) in leaf.pages.iter().enumerate() {
+            if let Some(gist) = page.gist() {
+                open.floor.join(&gist.floor);
+                open.pages.push(OnceLock::new());
+            } else {
+                let (page, floor) = OpenPage::read(leaf, index, rows)?;
+                open.floor.join(&floor);
+                open.pages.push(page.into());
+            }
         }
         let (open, mut kept) = (Arc::new(open), self.0.lock());
         kept.truncate(KEPT_MAX - 1);
@@ -58,13 +105,20 @@ impl OpenLeaf {
     /// Of each page, the sections that may have marks in the span that `known` lacks.
     pub fn pages<'a>(
         &'a self,
+        rows: &dyn Rows,
         span: &Span,
         known: &'a Vector,
-    ) -> impl Iterator<Item = impl Iterator<Item = Sections<'a>> + use<'a>> + use<'a> {
-        let (start, end) = positions(span);
+    ) -> Result<Vec<impl Iterator<Item = Sections<'a>> + use<'a>>, StorageError> {
+        let ((start, end), mut wanted) = (positions(span), Vec::new());
         let is_wanted = move |it: &&Section| it.positions.1 >= start && it.positions.0 <= end && !known.has(it.newest);
-        self.pages
-            .iter()
-            .map(move |(page, all)| all.iter().filter(is_wanted).map(|it| Sections(&page[it.bytes.clone()])))
+        for (index, (page, open)) in self.leaf.pages.iter().zip(&self.pages).enumerate() {
+            if page.gist().is_some_and(|gist| known.covers(&gist.newest)) {
+                continue;
+            }
+            let read = open.get().is_none().then(|| OpenPage::read(&self.leaf, index, rows)).transpose()?;
+            let OpenPage { bytes, sections } = open.get_or_init(|| read.expect("it was read just now").0);
+            wanted.push(sections.iter().filter(is_wanted).map(|it| Sections(&bytes[it.bytes.clone()])));
+        }
+        Ok(wanted)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Actor, Border, Knowledge, RING, Span, Vector, overlap, probe};
@@ -9,7 +10,7 @@ use itertools::Itertools;
 
 use super::mark::{Mark, positions};
 use super::written::Sizes;
-use super::{Before, Journal, Leaf, page, thinning};
+use super::{Before, Gist, Journal, Leaf, Page, page, thinning};
 use crate::StorageError;
 use crate::store::{Batch, Table, row_key};
 
@@ -64,7 +65,7 @@ impl Upkeep<'_> {
             journal.leaves.push(Leaf {
                 id: self.new_id(),
                 start: RING.start.clone(),
-                page_bytes: Vec::new(),
+                pages: Vec::new(),
                 unflushed_bytes: 0,
             });
         }
@@ -93,7 +94,7 @@ impl Upkeep<'_> {
             let page = (!marks.is_empty() || floor.stretch_count() > 0).then(|| page::encode(&floor, &marks));
             let new = Content { marks, floor, bytes: page.as_ref().map_or(0, Vec::len) };
             let bytes = leaf.bytes() + new.bytes;
-            let kept_bytes = leaf.page_bytes.first().copied().unwrap_or(0).max(leaf_bytes_max / 8);
+            let kept_bytes = leaf.pages.first().map_or(0, |page| page.bytes).max(leaf_bytes_max / 8);
             let is_due = bytes > GROWTH_MAX * kept_bytes
                 || (bytes > 2 * kept_bytes && spare_bytes > 0)
                 || (index == journal.turn && bytes > 2 * self.room_bytes(&leaf, &span, budget))
@@ -104,8 +105,8 @@ impl Upkeep<'_> {
                 continue;
             }
             match page {
-                Some(_) if leaf.page_bytes.len() >= limits.pages_max => self.join_last_pages(&mut leaf, new)?,
-                Some(page) => self.push_page(&mut leaf, &page),
+                Some(_) if leaf.pages.len() >= limits.pages_max => self.join_last_pages(&mut leaf, new)?,
+                Some(page) => self.push_page(&mut leaf, &page)?,
                 None => {}
             }
             leaves.push(leaf);
@@ -159,16 +160,17 @@ impl Upkeep<'_> {
         joined.into()
     }
 
-    fn push_page(&mut self, leaf: &mut Leaf, page: &[u8]) {
-        self.batch.set(Table::Items, &leaf.row(leaf.page_bytes.len()), Some(page));
-        leaf.page_bytes.push(page.len());
+    fn push_page(&mut self, leaf: &mut Leaf, page: &[u8]) -> Result<(), StorageError> {
+        self.batch.set(Table::Items, &leaf.row(leaf.pages.len()), Some(page));
+        leaf.pages.push(Page { bytes: page.len(), gist: Arc::new(Gist::of(page)?.into()) });
         self.is_changed = true;
+        Ok(())
     }
 
     /// Takes a leaf's pages from this one on out of the store. Returns their content, and the actors of all but page 0.
     fn take_pages(&mut self, leaf: &mut Leaf, first: usize) -> Result<(Content, BTreeSet<Actor>), StorageError> {
         let (mut content, mut active) = (Content::default(), BTreeSet::new());
-        for (index, page) in (first..).zip(leaf.read(self.before.store, first..leaf.page_bytes.len())?) {
+        for (index, page) in (first..).zip(leaf.read(self.before.store, first..leaf.pages.len())?) {
             let ((floor, sections), earlier) = (page::open(&page)?, content.marks.len());
             sections.visit(&RING, &Vector::default(), |mark| {
                 content.marks.push(mark);
@@ -180,24 +182,22 @@ impl Upkeep<'_> {
             self.batch.set(Table::Items, &leaf.row(index), None);
             self.is_changed = true;
         }
-        leaf.page_bytes.truncate(first);
+        leaf.pages.truncate(first);
         Ok((content, active))
     }
 
     /// Makes one page of the new marks and the last pages, back to one that is much larger than they are together.
     fn join_last_pages(&mut self, leaf: &mut Leaf, new: Content) -> Result<(), StorageError> {
         probe!("a journal's last pages are joined");
-        let mut first = leaf.page_bytes.len() - 1;
-        while first > 1
-            && leaf.page_bytes[first - 1] <= 2 * (leaf.page_bytes[first..].iter().sum::<usize>() + new.bytes)
-        {
+        let mut first = leaf.pages.len() - 1;
+        let bytes_from = |first: usize| leaf.pages[first..].iter().map(|page| page.bytes).sum::<usize>() + new.bytes;
+        while first > 1 && leaf.pages[first - 1].bytes <= 2 * bytes_from(first) {
             first -= 1;
         }
         let mut content = self.take_pages(leaf, first)?.0;
         content.add(new);
         Mark::settle(&mut content.marks);
-        self.push_page(leaf, &page::encode(&content.floor, &content.marks));
-        Ok(())
+        self.push_page(leaf, &page::encode(&content.floor, &content.marks))
     }
 
     /// Makes one page of all of a leaf, or more leaves if that is too large.
@@ -247,7 +247,7 @@ impl Upkeep<'_> {
             }
             let floor = self.coarsen(floor.within(&pieces.span_of(index)));
             if !marks.is_empty() || floor.stretch_count() > 0 {
-                self.push_page(&mut pieces.leaves[index], &page::encode(&floor, &marks));
+                self.push_page(&mut pieces.leaves[index], &page::encode(&floor, &marks))?;
             }
         }
         Ok(pieces.leaves)
