@@ -189,3 +189,22 @@ async fn cells_of_the_last_release_work_with_these_at_each_stage_of_an_upgrade()
     cluster.wait_for("the finish", || cluster.run("core-1", "MESH UPGRADE FINISH")).await?;
     check_all(cluster, 4).await.context("after the finish")
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the last release's program"]
+async fn a_ship_that_is_upgraded_in_the_dark_knows_which_of_its_writes_it_had_sent() -> Result<()> {
+    const SHIP: &str = "field-1";
+    let program = env::var_os("CELLMESH").context("set CELLMESH to the last release's program")?;
+    let cluster = &Cluster::start(ClusterPlan::new(program, 1, 1)).await?;
+    run(cluster, SHIP, "MSET sent 1 gone 1 removed 1").await?;
+    run(cluster, SHIP, "DEL gone").await?;
+    cluster.wait_until_caught_up().await?;
+    // The note of what the core has confirmed is saved within this time.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run(cluster, SHIP, "SET unsent 1").await?;
+    run(cluster, SHIP, "DEL removed").await?;
+    cluster.kill(SHIP).await?;
+    cluster.spawn_through(SHIP, Process::new(env!("CARGO_BIN_EXE_cellmesh")))?;
+    expect(cluster, SHIP, "MESH SENT sent gone never unsent removed".into(), "[1, 1, 1, 0, 0]").await
+}

@@ -40,6 +40,16 @@ pub(crate) fn copied(replica: &Replica) -> Result<Option<Knowledge>, Refusal> {
     Ok(replica.note(COPIED)?.and_then(|note| postcard::from_bytes(&note).ok()).map(|Copied(copied)| copied))
 }
 
+/// Tells a field cell's replica what release 0.7 knew of homes, before it lists its unsent removals from its journal.
+///
+/// Only the cell's own writes are taken from the note. What that says of others' may be [a guess](Counter::update_copied).
+pub(crate) fn recall_homed(replica: &Replica, view: &View) -> Result<(), Refusal> {
+    view.map.iter().for_each(|map| replica.set_core_cells(map.cells().map(|cell| (cell.name(), cell.is_core()))));
+    let own = |(span, known): (&Span, &Vector)| (span.clone(), known.dots_of(&view.cell).collect());
+    replica.note_homed(&Vec::from_iter(copied(replica)?.unwrap_or_default().iter().map(own)).into());
+    Ok(())
+}
+
 /// A handle to the count.
 #[derive(Clone)]
 pub(crate) struct Unsent {
