@@ -10,9 +10,9 @@ use std::sync::{Arc, OnceLock};
 use cellmesh_crdt::{Blob, Dot, Knowledge, Position, Span, Vector};
 use parking_lot::Mutex;
 
-use super::{Leaf, Page};
 use super::mark::positions;
 use super::page::{self, Sections};
+use super::{Leaf, Page};
 use crate::StorageError;
 use crate::store::Rows;
 

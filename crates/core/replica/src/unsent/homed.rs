@@ -146,6 +146,7 @@ impl Replica {
 
     /// Forgets a range that is dropped. The notes may go on naming it, since what they say stays true.
     pub(crate) fn forget_homed(&self, span: &Span) {
+        self.unsent.cleared.lock().clear();
         let hearing = &mut *self.unsent.hearing.lock();
         Arc::make_mut(&mut hearing.homed).known.set(span.clone(), Vector::default());
         hearing.fetched.set(span.clone(), Vector::default());

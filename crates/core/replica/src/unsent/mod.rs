@@ -7,6 +7,7 @@
 //! A version that was replaced needs no look. A home that has the write which replaced it has seen it too.
 
 mod homed;
+mod large;
 mod removals;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use crate::{KeyPage, Positions, Refusal, Replica, Snapshot};
 #[derive(Default)]
 pub(crate) struct Unsent {
     hearing: Mutex<Hearing>,
+    cleared: Mutex<large::Cleared>,
     /// A core cell has none. It is locked before any key.
     pub removals: Mutex<Option<UnsentRemovals>>,
 }
@@ -77,7 +79,7 @@ impl Replica {
             return Ok(false);
         }
         let Some(snapshot) = stored.map(|stored| self.snapshot_of(stored)) else { return Ok(true) };
-        Ok(snapshot.changed_keys(&span, &homed.part_of(&snapshot, &span), 1)?.keys.is_empty())
+        Ok(!self.has_unsent_row(&snapshot, key, &homed)?)
     }
 
     /// Whether a home is known to have all of these writes in the span that this cell has not merged.

@@ -355,6 +355,87 @@ fn one_member_of_a_large_key_makes_it_unsent() {
 }
 
 #[test]
+fn a_large_key_is_not_scanned_again_when_unsent_writes_have_overrun_the_journal() {
+    let mut world = World::meshed(3);
+    let members = names("m", 3000).join(" ");
+    for key in ["added", "same"] {
+        assert_eq!(world.run_at(FIELD, &format!("SADD {{own}}{key} {members}")), "3000");
+    }
+    darken(&mut world, &[]);
+    darken(&mut world, &[FIELD]);
+    world.run_at(FIELD, "SADD {own}added z");
+    for some in names("{own}", 300_000).chunks(50_000) {
+        write_all(&mut world, FIELD, some);
+        world.pass(PER_LINK);
+    }
+    let rows_read = |world: &mut World, answers: &str| {
+        let before = world[FIELD].replica.swept_units();
+        assert_eq!(sent(world, FIELD, "{own}added {own}same"), answers);
+        world[FIELD].replica.swept_units() - before
+    };
+    let first = rows_read(&mut world, "01");
+    assert!(first >= 6000, "the journal still has its marks: {first} rows were read");
+    assert!(rows_read(&mut world, "01") <= 2);
+    world.run_at(FIELD, "SADD {own}same a");
+    world.pass(PER_LINK);
+    assert!(rows_read(&mut world, "00") <= 4);
+}
+
+/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
+#[test]
+#[should_panic(expected = "other keys have lost their ticks")]
+fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
+    let mut world = convoy();
+    let members =
+        Vec::from_iter((0..40_000_u64).map(|it| format!("{:032x}", u128::from(it).wrapping_mul(u128::MAX / 997))));
+    let on_members = |world: &mut World, command: &str| {
+        for some in members.chunks(1000) {
+            assert_eq!(world.run_at(FIELD, &format!("{command} {{own}}set {}", some.join(" "))), "1000");
+        }
+    };
+    on_members(&mut world, "SADD");
+    world.run_at(FIELD, "SADD {own}set left; SET {own}kept 1");
+    darken(&mut world, &[]);
+    world.cut(FIELD, &[&CORES[..], &CONVOY[1..]].concat());
+    world.pass(15 * SECOND);
+    on_members(&mut world, "SREM");
+    world.pass(PER_LINK);
+    darken(&mut world, &CONVOY);
+    await_merge(&mut world, "truck", "SCARD {own}set", "1");
+    world.pass(PER_LINK);
+    assert_eq!(sent(&mut world, "truck", "{own}set"), "0");
+    let answers = (sent(&mut world, "truck", "{own}kept {own}never"), unsent(&mut world, "truck", ""));
+    assert_eq!(answers, ("11".into(), (vec!["{own}set".into()], true)), "other keys have lost their ticks");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the fetched key waits for other writes")]
+fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_writes() {
+    let mut world = convoy();
+    darken(&mut world, &CONVOY);
+    hold_all_frames(&mut world);
+    world.run_at("truck", "SET {own}note 1");
+    carry(&mut world, "truck", "a");
+    carry(&mut world, "a", "truck");
+    world.run_at("truck", "SET {own}later 1");
+    world.pass(10 * SECOND);
+    assert_eq!(world.run_at(FIELD, "MESH READS STRICT; GET {own}note"), "OK; 1");
+    world.pass(2 * PER_LINK);
+    assert_eq!(sent(&mut world, "truck", "{own}note"), "1");
+    assert_eq!(sent(&mut world, FIELD, "{own}note"), "1", "the fetched key waits for other writes");
+}
+
+/// A known bug: see `journal/bugs/sent-2-homes-beyond-neighbours-count-as-one.md`.
+#[test]
+#[should_panic(expected = "too few homes are counted")]
+fn wait_core_counts_each_home_that_lies_beyond_a_neighbour() {
+    let mut world = convoy();
+    darken(&mut world, &[FIELD]);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 1; WAIT 3 15000 CORE"), "OK; 3", "too few homes are counted");
+}
+
+#[test]
 fn the_names_of_unsent_removals_have_512_kib_to_themselves() {
     const NAME_BYTES: usize = 128;
     let mut world = World::meshed(3);
