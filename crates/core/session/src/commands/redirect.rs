@@ -129,11 +129,11 @@ impl Session {
                 now,
             );
         }
+        let script = Builtin::find(name).filter(|builtin| builtin.runs_script());
+        if let Some(key) = script.and_then(|script| super::scripts::first_key(self, script, call, now)) {
+            return self.detour_for_tags(&[Position::of(&key)], waker, now);
+        }
         if self.transaction.is_none() {
-            let script = Builtin::find(name).filter(|builtin| builtin.runs_script());
-            if let Some(key) = script.and_then(|script| super::scripts::first_key(self, script, call, now)) {
-                return self.detour_for_tags(&[Position::of(&key)], waker, now);
-            }
             let is_listing = LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes()));
             let detour = is_listing.then(|| self.detour_for_listing(call, now)).flatten();
             // A walk whose steps go to their leaders may wait for the next one, which waits for this pass.

@@ -203,6 +203,8 @@ fn a_cluster_client_is_sent_to_the_leader_of_the_first_key_that_its_script_finds
         let client = world.connect_to_cluster_port(cell);
         let due = if cell == leader { "OK" } else { "-MOVED" };
         assert_eq!(world.run(client, &Form::Nothing.wrap("SET {t}k 1")), due);
+        let due = if cell == leader { "OK; QUEUED; [OK]" } else { "OK; -MOVED; -EXECABORT" };
+        assert_eq!(world.run(client, &format!("MULTI; {}; EXEC", Form::Nothing.wrap("SET {t}k 1"))), due);
     }
 }
 
