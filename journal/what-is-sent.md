@@ -55,8 +55,4 @@ A cell with no link to a home asks its linked neighbours. Each knows of the one 
 
 ## What is not as worded
 
-- A walk of 100 unsent keys took 1.5 ms among a thousand held keys, and 4.9 ms among a million. The likely cause, which was not profiled: it opens every page of each leaf of the journals, to find that most have nothing new.
-  Keeping each large page's floor and newest dots in memory would let it skip those unread, and would serve `MESH CHANGES` too. That is not built.
-- A neighbour may have dropped names from its journal of removals though the unsent ones take under 512 KiB. Ship A deletes 100,000 members of one set in the dark, and then meets B.
-  A's journal has lost their names, so B's frames say only that some were removed. B cannot tell from which keys, and its `complete` is false until a home has them.
-- A fetched key has no names for its removals, only its sender's knowledge. So it is unsent until all of that is homed.
+See [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md) and [sent-2](bugs/sent-2-homes-beyond-neighbours-count-as-one.md). [A second look](trying-what-is-sent.md) mended the rest, and has the costs.

@@ -109,6 +109,7 @@ pub use salvage::{mark_unreadable, salvage};
 pub use snapshot::{Listing, Snapshot, StoredUnit};
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, SortedFiles, SortedWriter, Store, Table};
 pub use stow::Lot;
+pub use unsent::RemovalNames;
 pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
 
 /// A stretch of whole ring positions, such as a map range.

@@ -3,6 +3,8 @@
 //! They do not if the writes went by way of a neighbour, a courier or another home, while a backlog holds up this link's
 //! frames. So the cell names the actors whose writes it waits to hear of, and the peer keeps telling it what homes have of
 //! those. A neighbour passes the question on. A calm link to a home carries none of this.
+//!
+//! Neighbours also tell each other the keys of the unsent removals that their frames have brought without names.
 
 use std::mem::{replace, take};
 use std::sync::{Arc, Weak};
@@ -10,7 +12,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Dot, Knowledge, RING, Spans, Vector};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{RemovalNames, Replica};
 use parking_lot::Mutex;
 
 use crate::wire::{Malformed, Message};
@@ -64,6 +66,35 @@ pub(crate) struct Inquiry {
     /// All this end's answers.
     told: Knowledge,
     look_at: Option<Duration>,
+    naming: Naming,
+}
+
+#[derive(Default)]
+struct Naming {
+    /// The writes that the peer has yet to name the removals of, and those that this end has.
+    asked: Knowledge,
+    owed: Knowledge,
+    /// One that is replaced before it is taken is asked for again.
+    answer: Option<RemovalNames>,
+}
+
+impl Naming {
+    fn poll(&mut self, replica: &Replica, spans: &Spans, is_look: bool, step: &mut Step) {
+        if let Some(names) = self.answer.take() {
+            replica.take_removal_names(&names, &take(&mut self.asked));
+        }
+        let nameless = replica.nameless_removals().over(spans.iter());
+        if nameless != self.asked && replica.allows(V8) {
+            step.send(SyncLane::Control, &Message::NamesWanted(nameless.clone()));
+            self.asked = nameless;
+        }
+        // A page at each look leaves room on a thin line.
+        let owed = (is_look && !self.owed.is_empty()).then(|| self.owed.over(spans.iter()));
+        if let Some(names) = owed.and_then(|owed| replica.name_removals(&owed)) {
+            self.owed = self.owed.beyond(&names.writes);
+            step.send(SyncLane::Control, &Message::Names(names));
+        }
+    }
 }
 
 impl Inquiry {
@@ -79,7 +110,7 @@ impl Inquiry {
             all.retain(|other| other.strong_count() > 0);
             all.push(Arc::downgrade(&said));
         }
-        Self { peer, said, has_news: false, asked, unhomed, told, look_at: None }
+        Self { peer, said, has_news: false, asked, unhomed, told, look_at: None, naming: Naming::default() }
     }
 
     pub fn has_news(&self) -> bool {
@@ -103,6 +134,19 @@ impl Inquiry {
         Ok(())
     }
 
+    pub fn handle_nameless(&mut self, writes: Knowledge) -> Result<(), Malformed> {
+        let is_fit = self.peer == Peer::Neighbor && writes.memory_bytes() <= KEPT_BYTES_MAX;
+        is_fit.then_some(()).ok_or(Malformed("only a neighbour asks for the names of removals, and of few writes"))?;
+        (self.naming.owed, self.has_news) = (writes, true);
+        Ok(())
+    }
+
+    pub fn handle_names(&mut self, names: RemovalNames) -> Result<(), Malformed> {
+        (self.peer == Peer::Neighbor).then_some(()).ok_or(Malformed("only a neighbour names removals"))?;
+        (self.naming.answer, self.has_news) = (Some(names), true);
+        Ok(())
+    }
+
     pub fn poll(
         &mut self,
         replica: &Replica,
@@ -119,10 +163,13 @@ impl Inquiry {
                 is_look.then(|| self.ask(unhomed, &others, replica, step));
             }
             self.answer(replica, &spans, &others, step);
+            if self.peer == Peer::Neighbor {
+                self.naming.poll(replica, &spans, is_look, step);
+            }
         }
         // Any other poll may be for a new write.
         let is_busy = !self.unhomed.is_empty() || !self.asked.is_empty() || !self.said.lock().question.is_empty();
-        if is_busy || (!is_look && self.peer != Peer::Holder) {
+        if is_busy || !self.naming.owed.is_empty() || (!is_look && self.peer != Peer::Holder) {
             step.again_at(*self.look_at.get_or_insert(now + LOOK_GAP));
         }
         if let Some(at) = (self.peer != Peer::Holder).then(|| replica.save_homed_when_due(now)).flatten() {

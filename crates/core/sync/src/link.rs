@@ -339,6 +339,10 @@ impl LinkSync {
                 return Ok(self.inquiry.lock().handle_question(actors).map(|()| Half::Send)?);
             }
             Message::Homed(known) => return Ok(self.inquiry.lock().handle_answer(&known).map(|()| Half::Send)?),
+            Message::NamesWanted(writes) => {
+                return Ok(self.inquiry.lock().handle_nameless(writes).map(|()| Half::Send)?);
+            }
+            Message::Names(names) => return Ok(self.inquiry.lock().handle_names(names).map(|()| Half::Send)?),
             Message::Shipment | Message::ShipAnew => return Err(Malformed("no cell ships its log").into()),
             Message::SoleCopy => return Ok(Half::Receive),
             Message::Receipts(page) => {

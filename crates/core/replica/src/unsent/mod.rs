@@ -8,6 +8,7 @@
 
 mod homed;
 mod large;
+mod naming;
 mod removals;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Unit, Vector
 use parking_lot::Mutex;
 
 use self::homed::{Hearing, Homed};
+pub use self::naming::RemovalNames;
 pub(crate) use self::removals::UnsentRemovals;
 use crate::cache::Backing;
 use crate::cache::entry::Entry;
@@ -114,7 +116,7 @@ impl Replica {
 
     /// Whether some of these removals in the span are unsent. The list may still have those of a range that was dropped.
     fn has_unsent_among(&self, span: &Span, homed: &Homed, pick: impl FnOnce(&UnsentRemovals) -> Knowledge) -> bool {
-        let removals = homed.lacked_of(&self.with_unsent_removals(pick));
+        let removals = homed.lacked_of(&self.with_unsent_removals(|list| pick(list)));
         !removals.is_empty() && !homed.lacked_of(&removals.meet(&self.latest(span).0)).is_empty()
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct UnsentRemovals {
     name_bytes: usize,
     /// The writes that may have removed from keys that are not listed.
     forgotten: Knowledge,
+    /// The writes whose removals a neighbour has [named](super::naming) since.
+    named: Knowledge,
     /// How many of this epoch's removals it has taken.
     taken_count: usize,
     /// What was homed when it was last pruned.
@@ -91,11 +93,22 @@ impl UnsentRemovals {
         listed.filter(|(name, dots)| homed.lacks_any(name, dots)).map(|(name, _)| name)
     }
 
+    pub fn nameless(&self) -> Knowledge {
+        self.forgotten.beyond(&self.named)
+    }
+
+    /// Takes the names of all unsent removals by these writes.
+    pub fn name(&mut self, writes: &Knowledge, names: Vec<(Name, Dot)>, replica: &Replica) {
+        self.forgotten = self.forgotten.beyond(writes);
+        self.named.join(writes);
+        self.add(names, &Knowledge::default(), replica);
+    }
+
     /// Takes those of the removals that are unsent. Past the budget it keeps only their dots.
     fn add(&mut self, removals: impl IntoIterator<Item = (Name, Dot)>, forgotten: &Knowledge, replica: &Replica) {
         let (homed, bytes_max) = (replica.homed_now(), replica.config.journal.bytes_min);
         let mut latest = None;
-        self.forgotten.join(&homed.lacked_of(forgotten));
+        self.forgotten.join(&homed.lacked_of(&forgotten.beyond(&self.named)));
         for (name, dot) in removals.into_iter().filter(|(name, dot)| homed.lacks_any(name, &[*dot])) {
             let new_bytes = if self.keys.contains_key(&name) { 0 } else { name.1.len() };
             if self.name_bytes + new_bytes > bytes_max && new_bytes > 0 {
@@ -118,7 +131,7 @@ impl UnsentRemovals {
 
     /// Drops what has been sent, or has gone with its range.
     fn prune(&mut self, homed: &Arc<Homed>, replica: &Replica) {
-        if (self.keys.is_empty() && self.forgotten.is_empty())
+        if (self.keys.is_empty() && self.forgotten.is_empty() && self.named.is_empty())
             || Arc::ptr_eq(&std::mem::replace(&mut self.pruned_by, homed.clone()), homed)
         {
             return;
@@ -129,6 +142,7 @@ impl UnsentRemovals {
         self.unsaved.retain(|name, _| self.keys.contains_key(name));
         self.name_bytes = self.keys.keys().map(|(_, key)| key.len()).sum();
         self.forgotten = homed.lacked_of(&self.forgotten).meet(&unhomed);
+        self.named = homed.lacked_of(&self.named).meet(&unhomed);
     }
 
     /// Takes the rest of an epoch's removals, and returns the notes for its batch.
@@ -154,7 +168,7 @@ impl UnsentRemovals {
 
 impl Replica {
     /// Lets a look see the list with all removals so far.
-    pub(super) fn with_unsent_removals<R>(&self, look: impl FnOnce(&UnsentRemovals) -> R) -> R {
+    pub(super) fn with_unsent_removals<R>(&self, look: impl FnOnce(&mut UnsentRemovals) -> R) -> R {
         let mut list = self.unsent.removals.lock();
         let list = list.as_mut().expect("only a cell that follows what is unsent asks about it");
         let epoch = self.removals.lock();

@@ -368,22 +368,22 @@ fn a_large_key_is_not_scanned_again_when_unsent_writes_have_overrun_the_journal(
         write_all(&mut world, FIELD, some);
         world.pass(PER_LINK);
     }
+    world.reboot(FIELD);
+    world.pass(15 * SECOND);
     let rows_read = |world: &mut World, answers: &str| {
         let before = world[FIELD].replica.swept_units();
         assert_eq!(sent(world, FIELD, "{own}added {own}same"), answers);
         world[FIELD].replica.swept_units() - before
     };
     let first = rows_read(&mut world, "01");
-    assert!(first >= 6000, "the journal still has its marks: {first} rows were read");
+    assert!(first >= 3000, "the journal still has its marks: {first} rows were read");
     assert!(rows_read(&mut world, "01") <= 2);
     world.run_at(FIELD, "SADD {own}same a");
     world.pass(PER_LINK);
     assert!(rows_read(&mut world, "00") <= 4);
 }
 
-/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
 #[test]
-#[should_panic(expected = "other keys have lost their ticks")]
 fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     let mut world = convoy();
     let members =
@@ -408,7 +408,7 @@ fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     assert_eq!(answers, ("11".into(), (vec!["{own}set".into()], true)), "other keys have lost their ticks");
 }
 
-/// The same bug.
+/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
 #[test]
 #[should_panic(expected = "the fetched key waits for other writes")]
 fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_writes() {

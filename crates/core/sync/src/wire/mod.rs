@@ -79,6 +79,9 @@ pub(crate) enum Message {
     HomedWanted(Vector),
     /// Homes have this on their disks.
     Homed(#[serde(with = "Packed")] Knowledge),
+    /// Between neighbours, in place of the last: I do not know which keys these writes have removed from.
+    NamesWanted(#[serde(with = "Packed")] Knowledge),
+    Names(cellmesh_replica::RemovalNames),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.
