@@ -49,6 +49,9 @@ With drains, admissions, holds and releases as well, 2 of 20 seeds refuse a read
 The trial `restarts` failed so in 2 of 4 runs on three processors that a compiler and other clusters shared: 7 and 13 reads of about 40,000, and no value was old. The six that were printed were all `STRICT`.
 In one run they began just after a move of their slot and a ship's return, and in the other among many moves. That fits this bug, and was not traced further.
 
+**One cause is fixed.** Each change of a range's links leaves a word missing for a round trip or two, so a run of changes left no moment with none missing. The last words were not late yet, and reads now go by them until they would be.
+At 240 ms, 4 of 12 seeds refused a read before, and now 2 of those and 4 of 24. In three of the four, a new home served its own clients before it had ever had all words. In the fourth, a newly linked ship's inventory waited 2.5 s. The trials were not run again.
+
 ## Seen once each, on earlier builds
 
 - A home took a lone `MESH ONCE … INCRBY`, and answered its repeats with `UNCERTAIN` once another home was cut off. So it seems to have forwarded a write to a key that it holds. Seed 1002, round 2. It is not traced.

@@ -274,20 +274,27 @@ fn a_drained_depots_backlog_refuses_no_default_read_in_its_first_55_seconds() {
     });
 }
 
-/// A known bug: see `journal/bugs/check-18-the-check-with-messages-and-leaders.md`. About every other seed shows it.
+fn play_drains_and_holds(seed: u64) {
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+    let drains = series(random, |random| {
+        let depot = random.random_range(0..DEPOTS);
+        vec![(2000, Event::Drain(depot)), (6000, Event::Admit(depot))]
+    });
+    let holds = series(random, |random| {
+        vec![(3000, Event::Swap(random.random_range(DEPOTS..CELLS), random.random_range(0..TAGS.len())))]
+    });
+    let events = [changes_of_the_map(random, 800), drains, holds].concat();
+    Squall::new(Mode::Strict, 2, Duration::from_millis(240)).play(&events).unwrap();
+}
+
+#[test]
+fn a_run_of_changes_that_leaves_no_moment_with_all_words_refuses_no_strict_read() {
+    [10, 18].into_par_iter().for_each(play_drains_and_holds);
+}
+
+/// A known bug: see `journal/bugs/check-18-the-check-with-messages-and-leaders.md`. About one seed in six shows it.
 #[test]
 #[should_panic(expected = "refuses a read")]
 fn drains_and_holds_beside_other_changes_over_far_links_refuse_no_strict_read() {
-    for seed in (10..100).step_by(4) {
-        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-        let drains = series(random, |random| {
-            let depot = random.random_range(0..DEPOTS);
-            vec![(2000, Event::Drain(depot)), (6000, Event::Admit(depot))]
-        });
-        let holds = series(random, |random| {
-            vec![(3000, Event::Swap(random.random_range(DEPOTS..CELLS), random.random_range(0..TAGS.len())))]
-        });
-        let events = [changes_of_the_map(random, 800), drains, holds].concat();
-        Squall::new(Mode::Strict, 2, Duration::from_millis(240)).play(&events).unwrap();
-    }
+    (10..100).step_by(4).for_each(play_drains_and_holds);
 }

@@ -39,6 +39,7 @@ mod overdue;
 mod own;
 mod pulse;
 mod reach;
+mod respites;
 mod severed;
 mod source;
 mod speaker;

@@ -14,6 +14,7 @@ use super::doubts::{Doubts, DoubtsOutline, Kind};
 use super::ledger::{Hiding, Ledger};
 use super::losses::{Gap, Losses, Outlook};
 use super::offers::Bearing;
+use super::respites::Respites;
 use super::severed::Severed;
 use super::source::Source;
 use super::stragglers::Stragglers;
@@ -59,6 +60,7 @@ pub(crate) struct Reach {
     /// The spans of this cell's failing links, and until when they count. Other links take them up only once those have ended.
     pub(super) failing: (Spans, Duration),
     severed: Severed,
+    respites: Respites,
     barren: Barren,
     /// What its uplinks will not take up, for its daily quota.
     pub(super) paused: Spans,
@@ -161,13 +163,16 @@ impl Reach {
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         let announced_by = announced_at.map(|at| at + config.strict - config.lag());
         let pinged_by = self.sources.values().filter(|it| it.is_core && !it.has_ended).map(|source| source.pinged_by);
+        let strict_until = announced_by.chain(pinged_by).filter(|at| *at > now).min();
+        let respites = self.follow_respites((accepted, &lost.writes), strict_until, now);
         Watch {
             behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
             unopened: self.unopened.clone(),
             new_links: Vec::new(),
-            strict_until: announced_by.chain(pinged_by).filter(|at| *at > now).min(),
+            strict_until,
+            respites,
             unheard: self.unheard_merged.clone(),
             late: self.unheard_strict.clone(),
             outlook: Outlook { words: outlook.words.over(accepted), ..outlook },
@@ -176,6 +181,27 @@ impl Reach {
             slow: self.slow(),
             arrears,
         }
+    }
+
+    /// A span has none if any word of it is late or owed by a new link, or if writes have left its links without arriving.
+    fn follow_respites(
+        &mut self,
+        (accepted, lost): (&Spans, &Knowledge),
+        strict_until: Option<Duration>,
+        now: Duration,
+    ) -> Expiries {
+        let heard = without(&(accepted & &self.heard), &(&self.unheard_merged | &self.unopened));
+        let words_at = self.working(None).filter_map(Source::word_at).fold(now, Duration::min);
+        let until = strict_until.unwrap_or(Duration::MAX).min(words_at + self.config.lag());
+        let mut changing = &heard & &self.unheard_strict;
+        if !changing.is_empty() {
+            let doubts = self.working(None).flat_map(Source::all_doubts).chain([&self.own_doubts, &self.others_doubts]);
+            let mut troubled = Spans::from_iter(doubts.flat_map(Doubts::iter).map(|(_, span, _)| span));
+            troubled.extend(self.working(None).filter(|it| it.is_new).flat_map(|it| it.words.spans()));
+            troubled.extend(lost.spans());
+            changing = without(&changing, &troubled);
+        }
+        self.respites.follow((without(&heard, &self.unheard_strict), until), &changing)
     }
 
     /// The words behind which what was lost may be back. While a field cell reaches any core cell, that can carry a link to its homes.

@@ -37,6 +37,8 @@ pub(crate) struct Watch {
     pub(super) unheard: Spans,
     /// Where any word is late.
     pub(super) late: Spans,
+    /// Where that holds up no read that has come before some time.
+    pub(super) respites: Expiries,
     pub(super) outlook: Outlook,
     /// The lost words whose cells may be back behind a late one.
     pub(super) hidden: Expiries,
@@ -80,13 +82,25 @@ impl Watch {
 
     /// Says whose word a read of this mode must wait for, if any. Only after that does [`Self::demand`] hold.
     pub fn check_words(&self, mode: Mode, span: &Span, age: Age, now: Duration) -> Result<(), Wait> {
+        self.check_words_since(now, (mode, span), age, now)
+    }
+
+    /// The same for a read that came at that uptime.
+    pub fn check_words_since(
+        &self,
+        since: Duration,
+        (mode, span): (Mode, &Span),
+        age: Age,
+        now: Duration,
+    ) -> Result<(), Wait> {
+        let has_respite = || self.respites.gaps(span).is_empty() && self.respites.earliest(span) > Some(since);
         let has_expired = |words: &Expiries| words.earliest(span).is_some_and(|expiry| now >= expiry);
         let is_outdated = age != Age::Current;
         match mode {
             _ if age == Age::Expired || self.leaves_out(span) => Err(Wait::Turn),
             Mode::Strict if is_outdated => Err(Wait::Turn),
             _ if !is_outdated && !self.behind.overlaps(span) => Ok(()),
-            Mode::Strict if self.late.overlaps(span) => Err(Wait::Doubt),
+            Mode::Strict if self.late.overlaps(span) && !has_respite() => Err(Wait::Doubt),
             Mode::Merged if self.unheard.overlaps(span) => Err(Wait::FirstWord),
             Mode::Merged if has_expired(&self.outlook.words) => Err(Wait::LateWord),
             Mode::Merged if has_expired(&self.hidden) || (is_outdated && has_expired(&self.lost.words)) => {
