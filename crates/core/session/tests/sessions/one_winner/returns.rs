@@ -295,3 +295,19 @@ fn a_pop_whose_own_disk_holds_back_its_reply_loses_nothing() {
         assert_eq!(["b", "c", "d"].map(|element| both.matches(element).count()), [1; 3], "{both}");
     }
 }
+
+/// A known bug: see `journal/bugs/returns-2-a-ships-finished-job-comes-back.md`.
+#[test]
+#[should_panic(expected = "has come back")]
+fn an_element_that_a_ship_has_popped_by_itself_does_not_go_back() {
+    let (mut world, key) = (World::meshed(3), "{own}q");
+    let [leader, asker, _] = homes_of(&world, key);
+    assert_eq!(world.run_at(FIELD, "RPUSH {own}q a b"), "2");
+    world.pass(SECOND);
+    world.hold_answers(leader, asker, SECOND / 2);
+    let client = start_pop(&mut world, asker, leader, "LPOP {own}q");
+    world.hang_up(client);
+    assert_eq!(world.run_at(FIELD, "LPOP {own}q"), "a");
+    world.pass(SECOND * 3);
+    assert_eq!(world.run_at(leader, "LLEN {own}q"), "1", "a finished job has come back");
+}
