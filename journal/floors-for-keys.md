@@ -79,6 +79,13 @@ The rest had a cost of its own. Sessions that could not wait kept a busy key at 
 The fault suite got `OVERLOAD` with no load. A request that had spent its time on a silent home was refused so for 100 ms in the next one's queue, and took all behind it along. It now gets `BEHIND`, alone.
 And twelve connections that waited for a leader's handover or a fetch made a crowd. Twelve whose pipelines stand behind a few forwarded requests still can, since slow scripts at a busy home look the same.
 
+**Open.** With the suite's excuse taken away, one round on a busy machine had 20 such refusals. They began with seven answers of homes, of two kinds:
+
+- A home had held a request for 1.7 to 2.5 s for its floors, and then queued it for 100 ms. With [a patch](alternatives/forward.patch) it answers `BEHIND` if it held a request for longer than it queued it. That may harm a true flood: see below.
+- A request was made 0.2 or 0.3 s before, on a connection whose wait was nearly used up. Counting that wait as spent elsewhere gave `BEHIND` and `UNCERTAIN` in the sessions' test of a flood.
+
+So the excuse is still there. The same patch takes it away.
+
 ## Figures
 
 `cellmesh-sim limp`, one seed, while nine of 40 depots are short. The calm p99 is 7 ms. It has no ships, and shows a tail but no collapse.
@@ -101,6 +108,10 @@ Nine real depots on four processors of a busy machine, at 4,000 requests a secon
 
 The first guess at the misses on narrow links was that floors passed through the narrow home. The trace showed something else. The machine's one disk held up all homes for 200 to 700 ms at a time.
 The narrow one then looked best, got a burst, and needed seconds even to send it back. With the data in memory the p99 was 8 ms. Nothing prevents that yet: it would take a limit on what a home that was late may have outstanding.
+
+[A patch](alternatives/forward.patch) gives such a home a window of one request, which grows while its answers stay quick. Of a burst of 100 writes in its test, at most 4 go there, and all do without it.
+On real cells no gain was shown. On a busy machine, with a calm p99 of 21 to 69 ms, the late links gave 466, 117 and 53 ms with it, and 53 without. The narrow links gave 1,017 and 139 ms with it, and refused 0.005% and none. Without it they gave 107 ms, and refused 0.028%.
+And with this and the patch's `BEHIND` for held requests, a threefold overload of four depots gave 12,533 and 16,320 `UNCERTAIN`s, against 670 with neither. Which of the two does that is not known. That is the next step, and then runs on an idle machine.
 
 **It does not help against sudden pauses.** With three of nine depots stopped for 60% of the time, in spells of up to 0.5 s, the p99 at the others was 719 ms in two runs, against 555 and 605 without steering.
 Some write is always caught, and replies leave in order. [Letting a session's requests pass one that waits](alternatives/parked-requests.patch) gave 784 ms, and was left out.
