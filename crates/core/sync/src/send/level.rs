@@ -47,6 +47,8 @@ const SHORT_RATE_FACTOR: f64 = 4.0;
 /// The model saves a third of the bytes, so waits for a processor count against it only up to this factor. Light jobs wait as long as
 /// heavy ones, and so would seem too slowed for ever. A sender that cannot keep up shows that by leaving its link room.
 const MODEL_SLOWDOWN_MAX: f64 = 2.0;
+/// Beyond this they count in full. The machine is then the limit, and the model takes its time from other links.
+const SLOWDOWN_FULL_MACHINE: f32 = 6.0;
 /// The processors that an effort takes at its rate in the ladder.
 const LADDER_PROCESSORS: f64 = 0.5;
 /// Links whose rates are within this factor of each other get equal shares.
@@ -135,11 +137,15 @@ impl Means {
         self.slowdown > SLOWDOWN_SHORT
     }
 
+    fn has_full_machine(self) -> bool {
+        self.slowdown > SLOWDOWN_FULL_MACHINE
+    }
+
     /// The strongest effort that keeps up with this rate.
     fn effort_for(self, bytes_per_second: f64) -> Effort {
         let slowdown = f64::from(self.slowdown);
         let slowed_by = |factor: f64| strongest_for(bytes_per_second * factor.max(LADDER_PROCESSORS / self.processors));
-        match slowed_by(slowdown.min(MODEL_SLOWDOWN_MAX)) {
+        match slowed_by(if self.has_full_machine() { slowdown } else { slowdown.min(MODEL_SLOWDOWN_MAX) }) {
             Effort::Strongest if self.bytes >= STRONGEST_BYTES => Effort::Strongest,
             _ if self.is_short() => slowed_by(slowdown * SHORT_RATE_FACTOR).clamp(Effort::Light, Effort::Strong),
             _ => slowed_by(slowdown).clamp(Effort::Light, Effort::Strong),
@@ -219,7 +225,8 @@ impl Level {
             self.effort = self.effort.min(Effort::Strong);
         }
         // Its rate is then low for want of processors, and must not be taken for that of a slow link.
-        if self.effort != Effort::Strongest && backlog.is_some_and(|means| self.is_starved(means)) {
+        if backlog.is_some_and(|it| self.is_starved(it) && (self.effort != Effort::Strongest || it.has_full_machine()))
+        {
             self.effort = self.effort.min(if self.bytes_are_dear { Effort::Light } else { Effort::Lightest });
         }
     }
@@ -400,12 +407,13 @@ mod tests {
         let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::LinkSync)])[0];
         let at_14_mbit = [1.8, 2.5, 4.0].map(|slowdown| effort(slowdown, 1_750_000));
         assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
+        assert_eq!([3.0, 12.0].map(|slowdown| effort(slowdown, 250_000)), [Effort::Strongest, Effort::Usual]);
     }
 
     #[test]
     fn a_busy_cell_models_a_thin_link_for_as_long_as_it_keeps_that_full() {
         let phases = [(9, 250_000, Limit::LinkSync), (2, 100_000, Limit::Sender), (9, 250_000, Limit::LinkSync)];
-        let efforts = efforts(Means { slowdown: 12.0, ..AMPLE }, phases);
+        let efforts = efforts(Means { slowdown: 5.0, ..AMPLE }, phases);
         assert_eq!(efforts, [Effort::Strongest, Effort::Light, Effort::Strongest]);
     }
 
