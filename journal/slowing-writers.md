@@ -86,4 +86,4 @@ A write that a second home has in time needs no hold. So the request that a rela
 A home that is left behind counts as slow, and the other two sync directly. Doing so at a lag of 1 s, or also while writers are held, was worse: the way round looks like a backlog, which disarms the throttle.
 
 That is also why two homes that both run for a tenth of the time hold no writer for long. They lacked 63% of the writes after 20 s before this change, and 53 to 61% after it.
-A writer whose only busy link goes to a limping first home is still held.
+A writer whose only busy link goes to a limping first home is held until the homes [go round it](limping-hubs.md).
