@@ -113,3 +113,4 @@ Are those in the command loops, the log, held requests or the network? That need
 That run's hosts limped, and it [collapsed in the calm](slowing-writers.md#one-limping-depot-stopped-the-fleet). So the next asks whether the cure holds, and whether steering's waits for copies set the tail, with its durations changed in turn.
 It held the calm, and collapsed when the shared tag moved. The third asks the same of a build that does not steer that tag, and forwards more cheaply.
 That collapsed too. The fourth asks whether the move holds once held requests are woken by events, joining homes go round limping hubs, and syncing does not give way to commands. It also measures that tag's lag.
+The fifth asks whether the full size passes its final check and its audit, and what the store now costs there.
