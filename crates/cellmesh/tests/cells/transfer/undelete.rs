@@ -25,13 +25,15 @@ async fn undelete(cluster: &Cluster, options: &[&str]) -> Result<String> {
 
 /// `undelete` goes by the fleet, which shows a cell as dark for a moment after its link is back.
 async fn heal(cluster: &Cluster) -> Result<()> {
-    cluster.relay.heal();
-    let has_no_dark_cell = || async {
+    let shows_darkness = async |expected: bool| {
         let fleet = cluster.run(CELL, "MESH FLEET").await?;
-        ensure!(!fleet.contains(r#""dark""#), "{fleet}");
+        ensure!(fleet.contains(r#""dark""#) == expected, "{fleet}");
         Ok(())
     };
-    cluster.wait_for("the fleet to show no dark cell", has_no_dark_cell).await
+    // The fleet's rows trail the links, so those from before a brief cut would pass for those after it.
+    cluster.wait_for("the fleet to show the cut", || shows_darkness(true)).await?;
+    cluster.relay.heal();
+    cluster.wait_for("the fleet to show no dark cell", || shows_darkness(false)).await
 }
 
 async fn write(cluster: &Cluster, cell: &str, lines: &[&str]) -> Result<()> {
