@@ -28,6 +28,18 @@ One walk in the first run missed four neighbours' keys that were 0 before and af
 - **A neighbour's many removals took every tick of the range away** until a home had them: [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md).
 - **In `MULTI` on a cluster port,** a script with no declared key got `MOVED` at `EXEC`, and one with a key as it was queued.
 
+## What the feature costs a ship
+
+Neither figure shows a cost above the noise. The builds are of the commit before the feature and of its author's last, on 3 cores of a very busy machine.
+
+| | before | with it |
+| --- | --- | --- |
+| the ship's processor time for each of 300,000 pipelined `SET`s, in µs, three runs in turn | 18.5, 13.7, 16.6 | 15.4, 12.9, 15.1 |
+| the same for `DEL` in the dark | 11.0, 10.1, 13.2 | 12.1, 9.4, 12.2 |
+| bytes a second up and down on a line of 16 kB/s, over 20 s: idle | 81, 132 | 60, 107 |
+| with five writes a second | 394, 194 | 372, 172 |
+| down, while a backlog fills the way up | 190 | 201 |
+
 ## What was left
 
 - At 16 kB/s the ship's and the depot's pacers each kept over 100 kB in the buffer of a relay with no delay, and the round trip was 5.7 s. A confirmation waits behind that, as every message does. Why the window grew so far was not traced.
