@@ -208,3 +208,49 @@ async fn a_ship_and_the_truck_behind_it_are_stalled_by_a_full_home() -> Result<(
     stalls_until(&cluster, "core-1", "truck", async || Ok(fs::remove_file(&filler)?)).await?;
     row_says(&cluster, "core-1", "field-1", |row| row["stalled_seconds"] == 0).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truck_whose_writes_have_arrived_is_not_stalled_with_its_ship() -> Result<()> {
+    let truck = CellPlan { neighbors: vec!["field-1".into()], ..CellPlan::field("truck", ["{truck}"]) };
+    let cluster = Cluster::provision(plan(1, 1).with(truck)).await?;
+    let (_disk, filler) = give_disk(&cluster, "core-1", 96).await?;
+    cluster.serve_all().await?;
+    cluster.relay.separate("truck", "core-1", Cut::Reset);
+    cluster.run("truck", "SET {truck}early 1").await?;
+    cluster.wait_for_reply("truck", "MESH SENT {truck}early", "[1]").await?;
+    _ = fs::write(&filler, vec![0; 93 << 20]);
+    Crates { count: 40, size_bytes: 100_000 }.write(&cluster, "field-1").await?;
+    row_says(&cluster, "truck", "field-1", |row| row["stalled_seconds"].as_u64() > Some(0)).await?;
+    for _ in 0..12 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(status(&cluster, "truck").await?["stalled_seconds"], 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truck_is_stalled_by_its_ships_quota() -> Result<()> {
+    let truck = CellPlan { neighbors: vec!["field-1".into()], ..CellPlan::field("truck", ["{truck}"]) };
+    let cluster = Cluster::start(plan(1, 1).with(truck)).await?;
+    cluster.relay.separate("truck", "core-1", Cut::Reset);
+    Crates { count: 2, size_bytes: 1_000_000 }.write(&cluster, "field-1").await?;
+    cluster.change_map("core-1", "MESH LIMIT field-1 DAILY 1MB").await?;
+    status_says(&cluster, "field-1", json!({"at_quota": true})).await?;
+    cluster.run("truck", "SET {truck}late 1").await?;
+    stalls_until(&cluster, "core-1", "truck", async || cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await)
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_is_stalled_while_its_only_linked_home_has_a_disk_that_the_map_lacks() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    for cell in ["core-1", "core-2", "core-3"] {
+        cluster.kill(cell).await?;
+    }
+    cluster.wipe("core-1")?;
+    cluster.spawn("core-1")?;
+    row_says(&cluster, "field-1", "core-1", |row| row["disk_replaced"] == true).await?;
+    cluster.run("field-1", "SET late 1").await?;
+    let return_of_voters = async || ["core-2", "core-3"].into_iter().try_for_each(|cell| cluster.spawn(cell));
+    stalls_until(&cluster, "core-1", "field-1", return_of_voters).await
+}

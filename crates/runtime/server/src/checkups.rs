@@ -6,11 +6,16 @@ use std::sync::Arc;
 
 use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Knowledge, Position, Spans, Tier};
+use cellmesh_map::Range;
 use cellmesh_mesh::{CHECKUP_PERIOD, Checkup, View};
 use cellmesh_net::LinkId;
+use cellmesh_replica::Refusal;
 
 use crate::unsent::Unsent;
 use crate::{MeshHandle, Storage, Syncer};
+
+/// The first candidate for an unsent key nearly always is one.
+const CANDIDATES_PER_PAGE: usize = 16;
 
 pub(crate) struct Checkups {
     pub mesh: MeshHandle,
@@ -61,6 +66,7 @@ impl Checkups {
     fn is_stuck(&self, progress: &mut Progress, view: &View) -> bool {
         let mut uplinks = self.syncer.connections();
         uplinks.retain(|it| !it.link.is_to_holder() && !it.link.spans().is_empty());
+        let carried: Spans = uplinks.iter().flat_map(|it| it.link.spans()).collect();
         if uplinks.iter().any(|it| it.socket.peer_tier() == Tier::Core) {
             uplinks.retain(|it| it.socket.peer_tier() == Tier::Core);
         }
@@ -78,12 +84,29 @@ impl Checkups {
         }
         let (fleet, is_relayed) = (self.mesh.fleet(), uplinks.iter().all(|it| it.socket.peer_tier() == Tier::Field));
         let is_held_up = is_relayed && uplinks.iter().any(|it| fleet.stalled_seconds(it.socket.peer()) > 0);
-        if is_held_up && self.unsent.bytes() > 0 {
+        let held = view.map.iter().flat_map(|map| map.ranges_of(&view.cell)).map(|(range, _)| range);
+        let mut blocked = held.filter(|range| is_held_up || !carried.overlaps(&range.span()));
+        // A disk that cannot be read says so itself.
+        if blocked.any(|range| self.has_unsent_keys(range).unwrap_or(false)) {
             return true;
         }
         let synced: Spans = uplinks.iter().flat_map(|it| it.link.spans()).collect();
         let confirmed = Vec::from_iter(uplinks.iter().map(|it| it.link.confirmed()));
         !Knowledge::joined(&confirmed).covers_all(&earlier.saved.over(synced.iter()))
+    }
+
+    fn has_unsent_keys(&self, range: &Range) -> Result<bool, Refusal> {
+        let (replica, mut from) = (self.storage.replica(), Some(range.stretch.start));
+        while let Some(start) = from {
+            let page = replica.unsent_candidates(start..=range.stretch.end, CANDIDATES_PER_PAGE)?;
+            for (_, key) in &page.keys {
+                if !replica.is_sent(key)? {
+                    return Ok(true);
+                }
+            }
+            from = page.next;
+        }
+        Ok(replica.has_forgotten_unsent(&range.span()))
     }
 }
 

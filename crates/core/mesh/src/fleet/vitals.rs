@@ -186,6 +186,7 @@ impl Readings {
             disk_free_bytes,
             stalled_seconds: stalled.filter(|time| *time >= STALL_MIN).map_or(0, |time| time.as_secs()),
             is_disk_replaced: around.has_replaced_disk(),
+            has_link_to_core: !around.own.is_core() && around.peers.values().any(|peer| peer.tier == Tier::Core),
             unserved,
             electorate,
         };
@@ -207,7 +208,11 @@ impl Readings {
     /// For how long the cell has been stuck, if it is heard.
     fn stalled_time(&mut self, around: &Surroundings) -> Option<Duration> {
         let now = around.now.uptime;
-        if !around.peers.keys().any(|peer| is_nearer_to_core(peer, around)) {
+        // A ship at its quota, or without a home, is no way to the core for writes. It still tells of its neighbours.
+        let has_link_to_core = |peer: &CellId| {
+            self.talks.get(peer).and_then(|talk| talk.heard.get(peer)).is_some_and(|it| it.vitals.has_link_to_core)
+        };
+        if !around.peers.keys().any(|peer| is_nearer_to_core(peer, around) || has_link_to_core(peer)) {
             self.dark_since.get_or_insert(now);
             return None;
         }

@@ -61,6 +61,8 @@ pub struct Vitals {
     pub stalled_seconds: u64,
     /// Whether it runs on another disk than the map has for it.
     pub is_disk_replaced: bool,
+    /// Whether it is a field cell with a link to a core cell, even if that carries none of its ranges.
+    pub has_link_to_core: bool,
     /// The first positions of the ranges that list it as a current home, and that it does not serve.
     pub unserved: Vec<Position>,
     /// If it votes just now: the voters of which it needs a majority, in two sets while those are changing.
