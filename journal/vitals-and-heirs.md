@@ -38,7 +38,10 @@ For the last two, a cell that meets a longer log without its disk takes a new Ra
 | Probe when asked | `MESH STATUS` would wait for 8 s, or give the last answer, however old. |
 | Each voter tells whether it votes, and among whom; the board has their links (chosen) | Silent, and needs no majority. |
 
-It does not know logs. So it says yes if the only voter that reaches a majority is behind the others, and they have no links among themselves. It also counts a voter whose disk has failed until Raft first tries to write there.
+It does not know logs. So it says yes if the only voter that reaches a majority is behind the others, and they have no links among themselves. A star of five with a stale hub did not show that on real cells: its changes were made.
+
+It also counts a voter whose disk is full or has failed, until Raft first tries to write there. That is open, and `the_map_cannot_change_once_most_voters_have_no_byte_free` is expected to fail.
+`writable` is no test for it, since it turns false while there is still room for a vote. Each checkup of a voter that is not writable could try a write beside Raft's file.
 
 ## Vitals
 
@@ -62,12 +65,28 @@ A relayed reading counts only while its neighbour still relays that cell. Otherw
 
 A stall is measured by the cell that has the writes. The core's own list of unsent writes misses those of a ship that reaches none of their homes. A *piece* is a confirmed batch with more than knowledge in it, since a ship at its quota still sends knowledge.
 
-Two cases are known to fall short. Both need the exact test of `MESH SENT` in place of the estimate of unsent bytes.
+The estimate of unsent bytes gave two wrong answers. So a range that no link carries, or whose neighbour is stalled, now goes by the exact test of `MESH SENT`.
 
-- A truck that reaches the core only through a ship does not hear what a home has. If it has written since its last direct link, it shows as stalled whenever the ship does, though its own writes may have arrived.
-- A ship whose only linked home runs on a disk that the map lacks syncs nothing, and counts nothing as unsent. It shows 0.
+- A truck behind a stalled ship showed as stalled, though its own writes had arrived.
+- A ship whose only linked home ran on a disk that the map lacked showed 0.
+
+A test of the first found a third. A ship at its quota offers no way to the core, so the truck behind it took itself for dark and showed 0, while the core heard it.
+A reading now says whether its cell has a link to the core. Believing any stalled neighbour instead would let two dark ones keep each other stalled.
 
 ## The page
 
 - A link in the core counts at the end that tells of it. So the sound depots showed as merging for a peer on a new disk, and that one as green. The new disk now tells it.
 - A ship links to one depot, and tries others once that is silent. Their rows had the time of the ship's own last link to each: minutes, or never. Giving them the time of the last link to any depot would be false for one that has been dead for days. So the page gives that time once, and none for each.
+
+## Attempts to break it
+
+These ran on eight real depots in three zones, or five, that give one up after 6 s. Each confirmed change was a `HOLD` of a tag of its own. At the end every depot had them all, with the same version, voters and homes.
+
+- An heir was killed as soon as it was named, twice, and an old voter came back with a wiped disk.
+- Three of the first five voters were restored from backups of before a replacement, apart from the rest. They made no change.
+- Two replaced voters were apart, three of the new ones were killed, and `MESH RESTOREVOTERS` was sent. Then all came back.
+- The voters were cut into a star, a star with a stale hub, and two halves with a bridge.
+- Three random runs had 18 kills, cuts, wipes, restores and returns of voters each, beside 231 confirmed changes. Of 384 versions that were sampled, none had two sets of voters or homes.
+
+`map_can_change` agreed with a real change at every depot, 25 to 35 s after each of the fixed faults and twice in each random run. So did `slots_short_of_copies` with a count, wherever the cuts were whole.
+Under partial cuts it counts a home that is reached only through another depot. `MESH RESTOREVOTERS` in the very midst of a replacement was not tried.

@@ -117,6 +117,25 @@ async fn map_can_change_goes_by_links_and_by_voters_that_wait_at_their_start() -
     map_can_change(&cluster, "core-2", true).await
 }
 
+/// A known bug: see `journal/vitals-and-heirs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the full voters still count")]
+async fn the_map_cannot_change_once_most_voters_have_no_byte_free() {
+    let fill_two = async || {
+        let cluster = Cluster::provision(plan(3, 0)).await?;
+        let disks = [give_disk(&cluster, "core-2", 96).await?, give_disk(&cluster, "core-3", 96).await?];
+        cluster.serve_all().await?;
+        // The next change would show them up, so none may be due.
+        cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        disks.iter().for_each(|(_, filler)| _ = fs::write(filler, vec![0; 96 << 20]));
+        row_says(&cluster, "core-1", "core-3", |row| row["writable"] == false).await?;
+        anyhow::Ok((cluster, disks))
+    };
+    let (cluster, _disks) = fill_two().await.unwrap();
+    map_can_change(&cluster, "core-1", false).await.expect("the full voters still count");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_core_shows_a_trucks_disk_as_last_heard_and_nothing_of_one_that_was_never_heard() -> Result<()> {
     let cluster = Cluster::provision(plan(2, 2)).await?;
