@@ -72,6 +72,7 @@ The estimate of unsent bytes gave two wrong answers. So a range that no link car
 
 A test of the first found a third. A ship at its quota offers no way to the core, so the truck behind it took itself for dark and showed 0, while the core heard it.
 A reading now says whether its cell has a link to the core. Believing any stalled neighbour instead would let two dark ones keep each other stalled.
+The core now shows that stall. The truck's own row is still `dark`, and so shows 0: `and_so_does_that_truck` is expected to fail.
 
 ## The page
 

@@ -247,8 +247,7 @@ async fn a_truck_whose_writes_have_arrived_is_not_stalled_with_its_ship() -> Res
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_truck_is_stalled_by_its_ships_quota() -> Result<()> {
+async fn truck_behind_a_quota() -> Result<Cluster> {
     let truck = CellPlan { neighbors: vec!["field-1".into()], ..CellPlan::field("truck", ["{truck}"]) };
     let cluster = Cluster::start(plan(1, 1).with(truck)).await?;
     cluster.relay.separate("truck", "core-1", Cut::Reset);
@@ -256,8 +255,24 @@ async fn a_truck_is_stalled_by_its_ships_quota() -> Result<()> {
     cluster.change_map("core-1", "MESH LIMIT field-1 DAILY 1MB").await?;
     status_says(&cluster, "field-1", json!({"at_quota": true})).await?;
     cluster.run("truck", "SET {truck}late 1").await?;
-    stalls_until(&cluster, "core-1", "truck", async || cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await)
-        .await
+    row_says(&cluster, "core-1", "truck", |row| row["stalled_seconds"].as_u64() > Some(0)).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_core_shows_a_truck_as_stalled_by_its_ships_quota() -> Result<()> {
+    let cluster = truck_behind_a_quota().await?;
+    cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await?;
+    row_says(&cluster, "core-1", "truck", |row| row["stalled_seconds"] == 0).await
+}
+
+/// A known bug: see `journal/vitals-and-heirs.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the truck takes itself for dark")]
+async fn and_so_does_that_truck() {
+    let cluster = truck_behind_a_quota().await.unwrap();
+    let own = row_of(&cluster, "truck", "truck").await.unwrap().unwrap();
+    assert!(own["stalled_seconds"].as_u64() > Some(0), "the truck takes itself for dark");
 }
 
 #[tokio::test(flavor = "multi_thread")]
