@@ -12,7 +12,7 @@ Someone who had not written [the feature](what-is-sent.md) listed its promises, 
 | It answers at once | A sent set of a million beside 400,000 unsent keys. | **mended in part** |
 | A script with no declared key acts as one with | 1,038 replies at seven cells: alone, by digest, under tokens, in `MULTI` and on cluster ports, with a count of what was published. | **mended** in one case |
 
-Two runs had 8,849 writes and 346,560 answers, of which 141,564 were a 1 that was checked. The writes were to strings, counters, sets, large sets, hashes and lists, some as `MESH FINAL`, under tokens or from scripts.
+Three runs had 10,678 writes and 415,872 answers, of which 173,844 were a 1 that was checked. The writes were to strings, counters, sets, large sets, hashes and lists, some as `MESH FINAL`, under tokens or from scripts.
 The faults were cuts, thin lines, kills, splits, moves, restores and couriers both ways.
 
 One walk in the first run missed four neighbours' keys that were 0 before and after it. That checker did not look whether they had been written again in between, and so been 1 for a moment. With that look it has not come back. It is not explained for certain.
