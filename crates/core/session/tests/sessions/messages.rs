@@ -165,7 +165,19 @@ fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
     }
 }
 
-/// A known bug: see `journal/judging-lost-messages.md`.
+/// These two are known bugs: see `journal/judging-lost-messages.md`.
+#[test]
+#[should_panic(expected = "the message is lost untold")]
+fn a_subscriber_learns_of_the_message_of_a_depot_that_stays_down() {
+    let mut world = World::new();
+    let listener = world.connect("c");
+    world.run(listener, "SUBSCRIBE news");
+    world.muted.insert("b");
+    world.run_at("b", "PUBLISH news 0");
+    world.crash("b");
+    assert_hears_or_is_closed(&mut world, listener);
+}
+
 #[test]
 #[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_a_message_that_its_depot_has_neither_sent_nor_noted_when_it_crashes() {

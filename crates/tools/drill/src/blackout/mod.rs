@@ -119,6 +119,12 @@ impl Drill {
         self.announce(&format!("The merge {outcome}. Checking every key at every replica"));
         let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
         let mut checked = self.checker.check_everything(patience).await?;
+        if checked.repeated_batches > 0 {
+            self.announce(&format!(
+                "{} batches were refused or broke off, and were read again",
+                checked.repeated_batches
+            ));
+        }
         checked
             .wrong
             .absorb(held::check_at_fields(&self.cells, self.options.dark_cells(), self.options.held_keys()).await?);

@@ -37,6 +37,8 @@ pub struct Checked {
     pub replica_reads: usize,
     pub items: usize,
     pub exact_items: usize,
+    /// The batches that a replica refused as too much, or broke off, and that were read again.
+    pub repeated_batches: usize,
     pub wrong: Findings,
     wrong_keys: Vec<Key>,
 }
@@ -112,6 +114,7 @@ impl Checker {
             let share = share??;
             total.replica_reads += share.replica_reads;
             total.items += share.items;
+            total.repeated_batches += share.repeated_batches;
             total.exact_items += share.exact_items;
             total.wrong.absorb(share.wrong);
             total.wrong_keys.extend(share.wrong_keys);
@@ -121,13 +124,14 @@ impl Checker {
 
     async fn check_share(&self, mut keys: &[Key]) -> Result<Checked> {
         let (kept, mut checked) = (Mutex::new(Connections::new()), Checked::default());
-        let size = Mutex::new(FIRST_BATCH_KEYS);
+        let (size, failures) = (Mutex::new(FIRST_BATCH_KEYS), Mutex::new(0));
         while !keys.is_empty() {
             // A cell closes connections when a link between homes breaks. An attempt that fails drops them all.
             let attempt = || async {
                 let (mut connections, count) = (take(&mut *kept.lock()), keys.len().min(*size.lock()));
                 let start = Instant::now();
                 let shown = self.read_everywhere(&mut connections, &keys[..count]).await;
+                *failures.lock() += usize::from(shown.is_err());
                 *size.lock() = next_batch_size(count, shown.is_ok().then(|| start.elapsed()));
                 shown.inspect(|_| *kept.lock() = connections).map(|shown| (count, shown))
             };
@@ -135,7 +139,7 @@ impl Checker {
             keys = &keys[count..];
             by_key.into_iter().for_each(|(key, replicas)| self.judge(key, replicas, &mut checked));
         }
-        Ok(checked)
+        Ok(Checked { repeated_batches: failures.into_inner(), ..checked })
     }
 
     async fn read_everywhere(&self, connections: &mut Connections, keys: &[Key]) -> Result<HashMap<Key, Shown<'_>>> {

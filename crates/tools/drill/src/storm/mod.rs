@@ -255,15 +255,18 @@ impl Host {
     /// Reads every key that the mix has written at every replica.
     async fn check_keys(&self) -> Result<()> {
         self.announce(&"Checking every changed key at every replica");
-        let (mut copies, mut wrong, start) = (0, Findings::default(), Instant::now());
+        let (mut copies, mut repeated, mut wrong, start) = (0, 0, Findings::default(), Instant::now());
         for part in &self.parts {
             let checked = part.checker.check_everything(part.checker.patience).await?;
             let (dark, held_keys) = (part.dark_cells(&self.layout), part.held_keys(&self.layout));
             copies += checked.replica_reads as u64;
+            repeated += checked.repeated_batches;
             wrong.absorb(checked.wrong);
             wrong.absorb(held::check_at_fields(&self.cells, dark, held_keys).await?);
         }
         self.report_finishes("checking the keys", start).await?;
+        let repeated = self.meeting.share(repeated, |all| all.into_iter().sum::<usize>()).await?;
+        self.note(format!("{repeated} batches of that check were refused or broke off, and were read again"));
         self.report_checks(copies, 0, wrong).await
     }
 
