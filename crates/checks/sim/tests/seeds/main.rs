@@ -280,6 +280,12 @@ fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
     }
 }
 
+/// Its links carry one item for each round trip. With another timing the replicas took 69 s: see seeds-11.
+#[test]
+fn the_replicas_agree_within_a_minute_in_seed_52003691() {
+    run(&Script::from_seed(52_003_691), false).unwrap();
+}
+
 /// Its links carry one item for each round trip, which no real cell's do. See `journal/bugs/seeds-6-moves-that-never-end.md`.
 #[test]
 #[should_panic(expected = "no convergence: the replicas know different things")]

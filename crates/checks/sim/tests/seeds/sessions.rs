@@ -98,3 +98,11 @@ fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_b
                   isolate 2; delete 2; add 2 1; wait 50; backup 2; heal 2; wait 300; wipe 2; wait 1000; restore 2";
     run_sessions(&script.parse().unwrap(), false).unwrap();
 }
+
+/// The seeds that first showed seeds-12, and two views of one key that differed.
+#[test]
+fn a_pop_follows_its_pipelines_deletion_and_views_agree_as_a_home_leaves() {
+    for seed in [52_009_276, 52_013_080] {
+        run_sessions(&Script::from_seed(seed), false).unwrap();
+    }
+}

@@ -120,10 +120,7 @@ impl Drill {
         let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
         let mut checked = self.checker.check_everything(patience).await?;
         if checked.repeated_batches > 0 {
-            self.announce(&format!(
-                "{} batches were refused or broke off, and were read again",
-                checked.repeated_batches
-            ));
+            self.announce(&format!("{} batches broke off, and were read again", checked.repeated_batches));
         }
         checked
             .wrong

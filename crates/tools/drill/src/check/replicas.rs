@@ -6,7 +6,7 @@ use std::mem::take;
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use cellmesh_harness::{Client, Findings};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
@@ -37,7 +37,7 @@ pub struct Checked {
     pub replica_reads: usize,
     pub items: usize,
     pub exact_items: usize,
-    /// The batches that a replica refused as too much, or broke off, and that were read again.
+    /// The batches that broke off, and were read again.
     pub repeated_batches: usize,
     pub wrong: Findings,
     wrong_keys: Vec<Key>,
@@ -152,10 +152,6 @@ impl Checker {
             let (keys, name) = (by_cell.get(cell)?, self.cells.name(*cell));
             Some(async move {
                 let contents = read_keys(client, keys).await?;
-                let mut faults = contents.iter().filter_map(|shown| shown.as_ref().err());
-                if let Some(fault) = faults.find(|fault| fault.root_cause().to_string().contains("OVERLOAD")) {
-                    bail!("at {name}: {fault:#}");
-                }
                 anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
             })
         });

@@ -266,7 +266,7 @@ impl Host {
         }
         self.report_finishes("checking the keys", start).await?;
         let repeated = self.meeting.share(repeated, |all| all.into_iter().sum::<usize>()).await?;
-        self.note(format!("{repeated} batches of that check were refused or broke off, and were read again"));
+        self.note(format!("{repeated} batches of that check broke off, and were read again"));
         self.report_checks(copies, 0, wrong).await
     }
 
