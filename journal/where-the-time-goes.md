@@ -105,12 +105,32 @@ The router's lock is held for about 0.45 s a second at the peak, so twice the pe
 
 The storm's final check must read fewer keys at once from cold stores, or no run at the full size will end. The runs took 650 processor hours.
 
-## The next question: who stalls?
+## Who stalls, on hosts that limp
 
-A pipeline's replies leave in order, and its keys lie at all 40 depots. So its p99 is set by stalls that each depot has for a 4,000th of the time, which no profile shows.
-Are those in the command loops, the log, held requests or the network? That needs the real number of links and ships, so it takes the 61 machines again, with a build that records every slow round, commit and answer.
+A pipeline's replies leave in order, and its keys lie at all 40 depots. So its p99 is set by stalls that no profile shows. Finding them needs the real number of links and ships, and each cure then had to be tried at that size.
+So we borrowed the 61 machines five more times. **Their hosts limped each time:** they withheld 10 to 20% on average, and over 50% from up to seven depots at once. All runs but the last had 20 million keys, the full peak and a build that counts slow answers by kind.
 
-That run's hosts limped, and it [collapsed in the calm](slowing-writers.md#one-limping-depot-stopped-the-fleet). So the next asks whether the cure holds, and whether steering's waits for copies set the tail, with its durations changed in turn.
-It held the calm, and collapsed when the shared tag moved. The third asks the same of a build that does not steer that tag, and forwards more cheaply.
-That collapsed too. The fourth asks whether the move holds once held requests are woken by events, joining homes go round limping hubs, and syncing does not give way to commands. It also measures that tag's lag.
-The fifth asks whether the full size passes its final check and its audit, and what the store now costs there.
+| build | question | calm: refused; the median depot's p99, ms | in the dark |
+| --- | --- | --- | --- |
+| `129113bf` | Who stalls? | 0 to 1.6%; 220 to 880, and then it **collapsed**, while we also changed its settings | not reached |
+| `75057f4e`: [no holds for one limping home](slowing-writers.md#one-limping-depot-stopped-the-fleet) | Does the cure hold, and does steering set the tail? | 0.8 to 4%; 730 to 1,570 | **collapsed** in the moves, twice |
+| and [the shared tag not steered](floors-for-keys.md#a-range-with-many-writers-has-no-floors), and [requests kept together](keeping-requests-together.md) | Was it the needs? | 0 to 0.6%; 330 to 890 | **collapsed** |
+| and [ways round limping hubs](limping-hubs.md), held requests woken by events, and syncing at full priority | Was it the futile work? | 0.7%; 490 to 720 | **collapsed** |
+
+We stopped each in the dark, so none has a final check. No checked read was wrong. In the second run's calm, these took over 64 ms:
+
+| step | share | so |
+| --- | --- | --- |
+| a commit | 0.006% | The log is no cause. |
+| a packet's round trip, by `ping` | 0.13%, and 13% took over 16 ms | The tunnel is slow, but not the tail. |
+| a request's wait for its home's loop | 1.6% | Command threads waited 0.7 s for a processor in each second that they ran, while 30% of each host idled. |
+| a request's hold at a home, for what its session has seen | 0.4% of all | Steering causes nearly all holds. Without it as many answers are late, and later. |
+| a request's wait to leave its own depot | 10% | That is at the limping depots, whose clients no choice of home helps. |
+| the whole way to a home and back | 25% | |
+
+Slices of 3 ms for command threads changed nothing. Pinned threads, other priorities and sharing a loop at 50% were tried only during the first collapse, which says nothing.
+
+**The collapse in the dark has one shape.** The moves add a quarter to depots that are nearly full. Some home of the shared tag falls behind for good, and every other holder starts to read ahead. That tag's requests are then held until they are refused, and its 20 homes refuse their own clients.
+Ships now leave such a home, which came after those runs.
+
+We guessed wrong three times in turn that one futile cost was the cause. Each was real and is gone from the profiles, and the collapse came about as soon without it.
