@@ -97,6 +97,10 @@ impl Checkups {
 
     fn has_unsent_keys(&self, range: &Range) -> Result<bool, Refusal> {
         let (replica, mut from) = (self.storage.replica(), Some(range.stretch.start));
+        // A store of an earlier release gets its list only as the cell begins to serve.
+        if !replica.follows_unsent() {
+            return Ok(false);
+        }
         while let Some(start) = from {
             let page = replica.unsent_candidates(start..=range.stretch.end, CANDIDATES_PER_PAGE)?;
             for (_, key) in &page.keys {

@@ -30,7 +30,8 @@ fn without(known: &Knowledge, other: &Knowledge) -> Knowledge {
 
 impl Replica {
     /// Links start before the sessions that have it do so.
-    fn follows_unsent(&self) -> bool {
+    /// Whether [`Self::follow_unsent`] has been called, or an earlier run had left its list.
+    pub fn follows_unsent(&self) -> bool {
         self.unsent.removals.lock().is_some()
     }
 
