@@ -103,3 +103,21 @@ Six cells on seven processors keep three copies, so half of the requests are for
 | Flat out, requests a second | | 102,099, 109,862, 102,539 | 82,499, 98,435, 97,156 |
 
 Flat out, every run of the new build was slower than every run of 0.7.0. On the schedule the ranges overlap. Both builds miss all three aims.
+
+## `961b0000` beside `129113bf`
+
+Three runs each, in turn, on a machine that ran nothing else. The host withheld 27 s in the old build's second run, and 7 s in the new one's first. No answer was wrong.
+
+| | aim | `129113bf` | `961b0000` |
+| --- | --- | --- | --- |
+| the mix at 60,000 a second: µs a request | 60 | 92, 91, 97 | 89, 93, 89 |
+| its p99, ms | 10 | 43, 61, 29 | 8.7, 19, 9.0 |
+| flat out: µs a request | 26 | 34, 48, 42 | 31, 40, 32 |
+| the shared tag's busiest home, ms a second: calm | 250 | 253, 318, 245 | 267, 260, 216 |
+| in a move | 350 | 292, 462, 303 | 344, 335, 279 |
+| in a return | 350 | 731, 789, 557 | 656, 936, 646 |
+| one depot's links are late: p99 at the others, ms | 100 | 29, 509, 466 | 428, 8, 16 |
+| they are narrow: the same | 100 | 17, 24, 14 | **660**, 14, 19 |
+| and failed, % | 0.01 | 0, 0, 0 | **0.092**, 0, 0 |
+
+Only the mix's latency has ranges that do not overlap. The failures with narrow links are not traced.

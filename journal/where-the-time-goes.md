@@ -108,7 +108,7 @@ The storm's final check must read fewer keys at once from cold stores, or no run
 ## Who stalls, on hosts that limp
 
 A pipeline's replies leave in order, and its keys lie at all 40 depots. So its p99 is set by stalls that no profile shows. Finding them needs the real number of links and ships, and each cure then had to be tried at that size.
-So we borrowed the 61 machines five more times. **Their hosts limped each time:** they withheld 10 to 20% on average, and over 50% from up to seven depots at once. All runs but the last had 20 million keys, the full peak and a build that counts slow answers by kind.
+So we borrowed the 61 machines five more times, for 700 processor hours. **Their hosts limped each time:** they withheld 10 to 20% on average, and over 50% from up to seven depots at once. These runs had 20 million keys, the full peak and a build that counts slow answers by kind.
 
 | build | question | calm: refused; the median depot's p99, ms | in the dark |
 | --- | --- | --- | --- |
@@ -116,6 +116,7 @@ So we borrowed the 61 machines five more times. **Their hosts limped each time:*
 | `75057f4e`: [no holds for one limping home](slowing-writers.md#one-limping-depot-stopped-the-fleet) | Does the cure hold, and does steering set the tail? | 0.8 to 4%; 730 to 1,570 | **collapsed** in the moves, twice |
 | and [the shared tag not steered](floors-for-keys.md#a-range-with-many-writers-has-no-floors), and [requests kept together](keeping-requests-together.md) | Was it the needs? | 0 to 0.6%; 330 to 890 | **collapsed** |
 | and [ways round limping hubs](limping-hubs.md), held requests woken by events, and syncing at full priority | Was it the futile work? | 0.7%; 490 to 720 | **collapsed** |
+| `326ad9c9`: and ships leave a home that lags | Was it one lagging home? | 1.7 to 2.7%; 600 to 970 | **collapsed** |
 
 We stopped each in the dark, so none has a final check. No checked read was wrong. In the second run's calm, these took over 64 ms:
 
@@ -130,7 +131,36 @@ We stopped each in the dark, so none has a final check. No checked read was wron
 
 Slices of 3 ms for command threads changed nothing. Pinned threads, other priorities and sharing a loop at 50% were tried only during the first collapse, which says nothing.
 
-**The collapse in the dark has one shape.** The moves add a quarter to depots that are nearly full. Some home of the shared tag falls behind for good, and every other holder starts to read ahead. That tag's requests are then held until they are refused, and its 20 homes refuse their own clients.
-Ships now leave such a home, which came after those runs.
+**The collapse in the dark has one shape.** The moves add a quarter to depots that are nearly full. The shared tag then lags, by our reading of the backlogs, and its holders start to read ahead. That tag's requests are then held until they are refused, and its 20 homes refuse their own clients.
+Each time, ships began to refuse its reads about a minute after the first move. Our probe of that lag failed, so it is not measured. Starting fewer moves at a depot that is short has not been tried.
 
-We guessed wrong three times in turn that one futile cost was the cause. Each was real and is gone from the profiles, and the collapse came about as soon without it.
+We guessed wrong four times in turn that one thing was the cause. The collapse came about as soon without each. None of these changes has run on sound hosts.
+
+## The full size at half of the peak, on those hosts
+
+Commit `326ad9c9`, with 2 billion keys, 750,000 requests a second and the hot counter at 20,000. We chose half because the full peak had just collapsed on such hosts in every run. Nothing collapsed, and no answer was wrong in 372 million reads and 93 million copies of keys.
+**The run failed:** a returning ship refused 330 writes, and the audit stopped when a depot had refused its `MGET`s for 60 s. So the last check of the shared tag's sums did not run either. 5.1 million requests were refused, or 0.7%.
+That build's final check read a batch again if it got `OVERLOAD`, and did not count how often. A refused key now fails it again.
+
+| phase | limit | half had ended | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| 24 heavy merges | 34.2 s | 41.3 s | 65.0 s | 68.9 s | Two whole regions took 50 s or more. Not traced: the median link was full for only 71% of its time. |
+| 18 long merges | 626.3 s | 548.5 s | 732.3 s | 733.6 s | Two ships of one region. Not traced. |
+| 18 light merges | 0.1 s | 3.0 s | 13.8 s | 14.1 s | One region's, which ended in the period of the freeze. |
+| storing the keys, with an earlier build | | 525 s | 799 s | 1,253 s | A slower machine. It needed until 1,772 s to catch up, since nobody now waits for one home. |
+| serving after the restart of all | | 8.8 s | 9.3 s | 9.5 s | no tail |
+| the final check | | 483 s | 484 s | 485 s | Each batch waits for the slowest depot. |
+
+The whole return took 1.17 times its floor, and the median long merge 0.88. The shared tag is now [rationed](a-full-line.md), and thin links compress harder than the floor does. But the load was half of the earlier run's.
+
+| load | p50, ms | p99 | the median depot's p99 | refused | a host computed | was withheld | its cell's processors | its threads waiting for one | its disk was busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 113 | 931 | 605 | 1,933 | 47% | 20% | 2.5 | 2.2 | 41% |
+| dark, while 440 copies move | 97 | 1,052 | 611 | 32,687 | 49% | 18% | 2.6 | 2.0 | 38% |
+| the merge's first minute, with the failure | 243 | 2,808 | 2,261 | 477,814 | 55% | 15% | 3.2 | 4.0 | 35% |
+| the rest of it | 168 | 2,036 | 1,170 | 4,546,730 | 51% | 16% | 2.8 | 2.3 | 31% |
+
+Requests spent two thirds of their time waiting for another depot, and a third in a queue. **Half the load took nearly the processors** that the full peak did on those hosts with a hundredth of the keys: 98 against 101.
+In the calm, command threads took 39% of a host's samples, the tunnel 11%, compaction 9% and cold reads 8%. That profile came a minute after a restart on freshly filled stores, so it does not show what [the change to compaction](compaction.md) gains.
+
+The storm's clock takes a refused read for a missing key. By the probes, that made some heavy merges of the earlier full run look 10 s longer than they were. We left the clock as it is.
