@@ -232,7 +232,15 @@ async fn couriers_moves_and_backups_carry_it_and_an_undelete_ends_it() -> Result
     cluster.restore(SHIP, &old_disk).await?;
     cluster.wait_for_reply(SHIP, "GET {east}order", "packed").await?;
     write(&cluster, SHIP, "EDGE.ADD {east}roads a b 3").await?;
+    // `undelete` goes by the fleet's rows, which trail the links.
+    let shows_darkness = async |expected: bool| {
+        let fleet = cluster.run(heir, "MESH FLEET").await?;
+        ensure!(fleet.contains(r#""dark""#) == expected, "{fleet}");
+        Ok(())
+    };
+    cluster.wait_for("the fleet to show the cut", || shows_darkness(true)).await?;
     cluster.relay.heal();
+    cluster.wait_for("the fleet to show no dark cell", || shows_darkness(false)).await?;
     wait_for_listing(&cluster, heir, "{east}roads", &["field-1: a -> b=2", "field-1: a -> b=3"]).await?;
     for cell in [heir, SHIP] {
         wait_for_all(&cluster, cell, absent).await?;
