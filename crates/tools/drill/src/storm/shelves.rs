@@ -15,7 +15,9 @@ use crate::held::Held;
 use crate::mix::{BATCH_KEYS, SHELF_KEYS, Tag};
 use crate::reshape::positions_of;
 
-const SHELVES_AT_ONCE: usize = 8;
+const SHELVES_WRITTEN_AT_ONCE: usize = 8;
+/// The reads of all hosts gather at the slowest depot, and too many would keep it overloaded.
+const SHELVES_READ_AT_ONCE: usize = 2;
 
 /// The shelves that are `cell`'s part. No slot may move while the hosts work this out.
 ///
@@ -46,7 +48,7 @@ pub async fn write(cells: &Arc<Cells>, cell: u16, shelves: &[u32]) -> Result<()>
         };
         tokio::spawn(write)
     };
-    stream::iter(shelves).map(start).buffer_unordered(SHELVES_AT_ONCE).map(|ended| ended?).try_collect().await
+    stream::iter(shelves).map(start).buffer_unordered(SHELVES_WRITTEN_AT_ONCE).map(|ended| ended?).try_collect().await
 }
 
 /// Reads this cell's share of the shelves at their homes, in a random order, for at most `time`. Returns how many keys
@@ -69,7 +71,7 @@ pub async fn audit(cells: &Arc<Cells>, cell: u16, shelves: u32, time: Duration) 
         anyhow::Ok(wrong)
     };
     let in_time = own.into_iter().take_while(|_| Instant::now() < end);
-    let all: Vec<_> = stream::iter(in_time).map(check).buffer_unordered(SHELVES_AT_ONCE).try_collect().await?;
+    let all: Vec<_> = stream::iter(in_time).map(check).buffer_unordered(SHELVES_READ_AT_ONCE).try_collect().await?;
     let (keys, mut wrong) = (all.len() as u64 * SHELF_KEYS, Findings::default());
     all.into_iter().for_each(|findings| wrong.absorb(findings));
     Ok((keys, wrong))
