@@ -164,3 +164,8 @@ Requests spent two thirds of their time waiting for another depot, and a third i
 In the calm, command threads took 39% of a host's samples, the tunnel 11%, compaction 9% and cold reads 8%. That profile came a minute after a restart on freshly filled stores, so it does not show what [the change to compaction](compaction.md) gains.
 
 The storm's clock takes a refused read for a missing key. By the probes, that made some heavy merges of the earlier full run look 10 s longer than they were. We left the clock as it is.
+
+## Was it the hosts or the code?
+
+Three of four earlier runs on limping hosts got through the moves, and none of the last five. No build since has run on sound hosts. So the collapse may be a regression, which only the same 61 machines can show.
+If they are sound, the storm runs to its end. If they limp, `084a8b4a` and the present build take turns on them, with a probe of the shared tag's lag.
