@@ -169,3 +169,7 @@ The storm's clock takes a refused read for a missing key. By the probes, that ma
 
 Three of four earlier runs on limping hosts got through the moves, and none of the last five. No build since has run on sound hosts. So the collapse may be a regression, which only the same 61 machines can show.
 If they are sound, the storm runs to its end. If they limp, `084a8b4a` and the present build take turns on them, with a probe of the shared tag's lag.
+
+**It was the hosts.** On machines that withheld 8 to 11% on average, `ab7d0e96` refused nothing in the moves, and the shared tag never lagged by over 2 s. All 60 merges ended in time.
+But that run failed its final check: the check's own 1,280 connections overloaded a depot that limped, and a refused key counts as wrong. The check now has 320, and smaller batches.
+The next question is whether it then passes, with a store that is fifty times as large.

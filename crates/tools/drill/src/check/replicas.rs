@@ -21,10 +21,12 @@ use crate::oracle::{Moment, Reader};
 /// A worker mostly waits for the replicas' disks.
 const WORKERS_PER_THREAD: usize = 4;
 const WORKERS_MAX: usize = 32;
+/// Each worker has a connection to every depot, and in a storm each depot's host has workers. This many of them queue at a depot.
+const WORKERS_OF_ALL_HOSTS_MAX: usize = 320;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A worker's batches grow while they take under half of this, and shrink when they take longer. Many hosts read from the same
 /// cold disks, and would otherwise keep them so overloaded that no batch ends.
-const BATCH_TIME: Duration = Duration::from_millis(500);
+const BATCH_TIME: Duration = Duration::from_millis(200);
 const FIRST_BATCH_KEYS: usize = 8;
 
 type Connections = BTreeMap<u16, Client>;
@@ -40,7 +42,7 @@ pub struct Checked {
     /// The batches that broke off, and were read again.
     pub repeated_batches: usize,
     pub wrong: Findings,
-    wrong_keys: Vec<Key>,
+    pub wrong_keys: Vec<Key>,
 }
 
 /// The keys of the batch after one that took so long, or failed.
@@ -99,9 +101,11 @@ impl Checker {
         Ok(checked)
     }
 
-    async fn check_keys(&self, keys: &[Key]) -> Result<Checked> {
+    /// Reads these keys once at every replica.
+    pub async fn check_keys(&self, keys: &[Key]) -> Result<Checked> {
+        let workers_max = WORKERS_OF_ALL_HOSTS_MAX.div_ceil(self.cells.cores().len()).min(WORKERS_MAX);
         let worker_count =
-            (WORKERS_PER_THREAD * std::thread::available_parallelism().map_or(1, NonZero::get)).min(WORKERS_MAX);
+            (WORKERS_PER_THREAD * std::thread::available_parallelism().map_or(1, NonZero::get)).min(workers_max);
         let mut workers: JoinSet<_> = (0..worker_count)
             .map(|worker| {
                 let share = keys.chunks(BATCH_KEYS).skip(worker).step_by(worker_count).flatten().copied().collect_vec();

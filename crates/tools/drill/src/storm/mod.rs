@@ -256,17 +256,25 @@ impl Host {
     async fn check_keys(&self) -> Result<()> {
         self.announce(&"Checking every changed key at every replica");
         let (mut copies, mut repeated, mut wrong, start) = (0, 0, Findings::default(), Instant::now());
+        let (mut failed, mut failed_again) = (0, 0);
         for part in &self.parts {
             let checked = part.checker.check_everything(part.checker.patience).await?;
             let (dark, held_keys) = (part.dark_cells(&self.layout), part.held_keys(&self.layout));
             copies += checked.replica_reads as u64;
             repeated += checked.repeated_batches;
             wrong.absorb(checked.wrong);
+            // These keys fail the run in any case. Another look tells refusals from lost writes.
+            failed += checked.wrong_keys.len();
+            failed_again += part.checker.check_keys(&checked.wrong_keys).await?.wrong_keys.len();
             wrong.absorb(held::check_at_fields(&self.cells, dark, held_keys).await?);
         }
         self.report_finishes("checking the keys", start).await?;
-        let repeated = self.meeting.share(repeated, |all| all.into_iter().sum::<usize>()).await?;
-        self.note(format!("{repeated} batches of that check broke off, and were read again"));
+        let sum = |count: usize| self.meeting.share(count, |all| all.into_iter().sum::<usize>());
+        self.note(format!("{} batches of that check broke off, and were read again", sum(repeated).await?));
+        let (failed, failed_again) = (sum(failed).await?, sum(failed_again).await?);
+        if failed > 0 {
+            self.note(format!("{failed} keys failed that check, and {failed_again} of them another look"));
+        }
         self.report_checks(copies, 0, wrong).await
     }
 
