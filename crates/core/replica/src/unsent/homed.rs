@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Packed, Span, Vector};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Packed, RING, Span, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lsn, Note, Refusal, Replica};
@@ -144,13 +144,19 @@ impl Replica {
         None
     }
 
-    /// Forgets a range that is dropped. The notes may go on naming it, since what they say stays true.
+    /// Follows the drop of a range. What was heard of it stays true, and keeps its keys sent if a neighbour brings them back.
+    /// So that is forgotten only once earlier drops have left too much.
     pub(crate) fn forget_homed(&self, span: &Span) {
+        const DROPPED_BYTES_MAX: usize = 256 << 10;
         self.unsent.cleared.lock().clear();
+        let mut wanted = &self.accepted() | &self.latest(&RING).0.spans();
+        wanted.insert(span.clone());
         let hearing = &mut *self.unsent.hearing.lock();
-        Arc::make_mut(&mut hearing.homed).known.set(span.clone(), Vector::default());
         hearing.fetched.set(span.clone(), Vector::default());
-        hearing.whole = Default::default();
+        let kept = hearing.homed.known.over(wanted.iter());
+        if hearing.homed.known.memory_bytes() > kept.memory_bytes() + DROPPED_BYTES_MAX {
+            (Arc::make_mut(&mut hearing.homed).known, hearing.whole) = (kept, Default::default());
+        }
     }
 
     /// Reads the notes back, and returns whether there are any.

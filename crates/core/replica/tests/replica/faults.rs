@@ -34,6 +34,18 @@ fn a_failed_sync_stops_writes_and_a_torn_block_is_all_or_nothing() {
 }
 
 #[test]
+fn a_cell_whose_sync_has_failed_still_tells_of_every_write_that_it_has_answered() {
+    let cell = Cell::new(1);
+    let answered = cell.put("answered", "", "v");
+    cell.write_log().unwrap();
+    cell.put("unanswered", "", "v");
+    cell.disk.set_fault(Fault::FailingSync);
+    assert!(matches!(cell.write_log(), Err(Refusal::Stopped(_))));
+    let (known, lsn) = cell.latest(&RING);
+    assert_eq!((Vec::from_iter(known.most(&RING).dots()), lsn), (Vec::from_iter(answered.dot), cell.synced()));
+}
+
+#[test]
 fn a_full_disk_refuses_writes_and_serves_reads_also_after_a_restart() {
     let mut cell = Cell::new(1);
     cell.put("saved", "", "v");

@@ -321,6 +321,30 @@ fn the_answers_stay_through_splits_moves_and_holds_that_join_ranges() {
 }
 
 #[test]
+fn a_sent_key_is_not_unsent_when_its_range_is_held_again_and_a_neighbour_brings_it_first() {
+    let (mut world, near) = (convoy(), "{own}".parse::<cellmesh_map::Stretch>().unwrap());
+    world.run_at(FIELD, "SET {own}sent 1");
+    world.pass(PER_LINK);
+    assert_eq!(sent(&mut world, FIELD, "{own}sent"), "1");
+    world.command(Change::Release(FIELD.into(), near));
+    world.pass(15 * SECOND);
+    world.command(Change::Hold(FIELD.into(), near));
+    let ship = world.sim.index_of(&FIELD.into());
+    while world.sim.cells[ship].view().map.as_deref() != Some(&world.sim.map)
+        || world.sim.map.held_by(&FIELD.into()).is_empty()
+    {
+        world.pass(STEP);
+    }
+    cut_off(&mut world, &[FIELD]);
+    for _ in 0..150 {
+        world.pass(SECOND / 10);
+        assert_ne!(sent(&mut world, FIELD, "{own}sent"), "0");
+    }
+    darken(&mut world, &[]);
+    assert_eq!(sent(&mut world, FIELD, "{own}sent"), "1");
+}
+
+#[test]
 fn a_restored_ship_says_what_its_backup_had_heard_until_it_links() {
     let (mut world, keys) = (World::meshed(3), "{own}early {own}late {own}never");
     world.run_at(FIELD, "SET {own}early 1");
