@@ -41,8 +41,11 @@ the listing would then name the keeper and not the ship.
 `random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time, and the trial `finals` checks real cells under faults.
 With plain removals in its place, 317 of that trial's 7,980 checks fail.
 
-The twins are exact only to about one history in 25,000, and the tests run the first 1,500. Seed 23266 of the first and 25541 of the second differ by what a plain write does in passing: emptying a list
-that has any other unit clears its lost edits, and removing a counter puts its cell's earlier writes under the longer life. Neither shows a value that a seal should hide.
+The twins at first differed in about one history in 25,000. The tests run the first 1,500, and those two.
+
+- Seed 23266 was a bug. A member's seal left its type's tag on the key, so a list's last pop deleted the key to keep that type from surfacing, and cleared the list's conflicts with it. It now does so only for a deadline or a type that shows.
+- Seed 25541 was the twin's fault. The plain removal of a counter stores a record, and so is a write, which moves its cell's earlier writes under a longer life. A counter that has lost does not show, so its removal is no write of that kind,
+  and the cell's outcome is the one of the four rules of expiry. The twin now clears such a counter in that way too, and no step is left out for it.
 
 ## What it costs
 

@@ -9,6 +9,7 @@ use cellmesh_crdt::{Actor, Blob, Closings, Dot, Frame, Key, RING, Reach, Unit, V
 use cellmesh_resp::{Reply, format_double};
 use itertools::Itertools;
 
+use crate::entry::Entry;
 use crate::memory_key::{MemoryKey, Surroundings};
 use crate::stock::{Nowhere, Site};
 use crate::{Command, EXPIRY_UNIT};
@@ -88,6 +89,15 @@ impl Cell {
     /// Works on one key as a single write.
     pub fn with_key<T>(&mut self, name: &str, work: impl FnOnce(&mut dyn Key) -> T) -> T {
         self.write(&[name.as_bytes()], |keys| work(keys[0]))
+    }
+
+    /// Removes a field or a ranked member as `HDEL` does, but leaves this cell's earlier writes under the lives that they had.
+    pub fn remove_unclaimed(&mut self, name: &str, member: &str) {
+        let remove = |entry: &mut Entry| {
+            let kind = entry.kind().expect("the key exists");
+            entry.remove_unclaimed(&kind.unit_name(member.as_bytes()));
+        };
+        self.with_key(name, |key| Entry::with(key, remove));
     }
 
     /// The key's conflicts, each as `path=value`.

@@ -447,7 +447,10 @@ impl<'a> Entry<'a> {
     fn end_emptied(&mut self) {
         let has_losers = self.has_losers();
         if self.survivors.is_none() && !has_losers {
-            self.delete();
+            // Mere remains of another type, such as a member's seal, are no reason to clear a list's lost edits.
+            if self.tags.has_expiry() || self.exists() {
+                self.delete();
+            }
             return;
         }
         let (closings, emptied, mut hidden) = (self.closings.clone(), self.expected, Vec::new());

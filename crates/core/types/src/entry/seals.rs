@@ -103,12 +103,17 @@ impl Entry<'_> {
         self.behind_veil(|entry| {
             let is_hidden = |unit: &_| (is_veiled || finals::is_sealed(unit)) && index::is_occupied(unit);
             if entry.unit(unit_name).is_some_and(is_hidden) {
-                entry.begin_write();
-                removal::remove_unit(&mut entry.key.under, unit_name);
+                entry.remove_unclaimed(unit_name);
                 finals::forget_listing(&mut entry.key.under, KEY_SEAL_UNIT);
-                entry.note_change_of(unit_name);
             }
         });
+    }
+
+    /// Removes a unit by a write that falls under no deadline, and so moves none of its cell's earlier writes under one.
+    pub(crate) fn remove_unclaimed(&mut self, unit_name: &[u8]) {
+        self.begin_write();
+        removal::remove_unit(&mut self.key.under, unit_name);
+        self.note_change_of(unit_name);
     }
 
     /// Ends the seals over a unit that is about to get a value.

@@ -206,6 +206,14 @@ fn it_belongs_to_its_keys_name_and_type() {
 }
 
 #[test]
+fn one_of_another_type_does_not_make_a_lists_last_pop_clear_its_conflicts() {
+    play(
+        "a: MESH FINAL SREM k m; a: RPUSH k x y; merge; a: LPOP k; b: LSET k 0 z; merge; a: LPOP k = y; \
+         all: EXISTS k = 0; all: CONFLICTS k = [=z]",
+    );
+}
+
+#[test]
 fn what_lost_ends_at_its_own_deadline() {
     for_each_place(
         true,

@@ -184,7 +184,7 @@ fn run(seed: u64) {
 
 #[test]
 fn a_cell_differs_from_its_twin_only_by_the_rule() {
-    super::seeds(1500).for_each(run);
+    super::seeds(1500).chain([23266]).for_each(run);
 }
 
 /// For each type whose members can have one: two writes, a removal, and a read.
@@ -233,7 +233,11 @@ fn run_with_member(seed: u64) {
             }
             11 | 12 if is_beside_others || !has_loser => {
                 let removal = remove.replace('@', "m");
-                run(&format!("MESH FINAL {removal}"), &[&removal]);
+                // A counter's plain removal is a write under the key's deadline. One that does not show is just cleared.
+                let is_just_cleared = has_loser && assign != add;
+                run(&format!("MESH FINAL {removal}"), &[&*removal][usize::from(is_just_cleared)..]);
+                is_just_cleared.then(|| twin.remove_unclaimed("k", "m"));
+                assert_eq!(value(twin, "m"), absent, "{story:?}");
                 own.made.insert(step);
             }
             13 => {
@@ -257,5 +261,5 @@ fn run_with_member(seed: u64) {
 
 #[test]
 fn a_member_differs_from_its_twin_only_by_the_rule_whatever_the_deadlines() {
-    super::seeds(1500).for_each(run_with_member);
+    super::seeds(1500).chain([25541]).for_each(run_with_member);
 }
