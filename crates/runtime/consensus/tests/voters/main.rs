@@ -40,15 +40,18 @@ async fn a_lone_voter_keeps_its_map_across_a_restart() {
     cluster.until_marked(0, 2).await;
 }
 
+/// The last change may still be on its way to some voters, but they must soon go for 3 s without any call.
 async fn until_silent(cluster: &Cluster) {
-    loop {
+    let first = cluster.calls();
+    for _ in 0..5 {
         let calls = cluster.calls();
         sleep(Duration::from_secs(3)).await;
         if cluster.calls() == calls {
-            break;
+            return;
         }
-        assert!(calls < 500, "the voters keep talking");
+        assert!(cluster.calls() - first < 100, "the voters chatter");
     }
+    panic!("the voters keep talking");
 }
 
 #[tokio::test]
