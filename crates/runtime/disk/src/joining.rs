@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use cellmesh_replica::{Readers, StorageError, Store, Table};
+use cellmesh_replica::{Readers, Replica, StorageError, Store, Table};
 use parking_lot::Mutex;
 
 use crate::blob_files::BlobFile;
@@ -43,8 +43,8 @@ impl Joiner {
         !self.due.is_empty()
     }
 
-    /// Makes at most about one full file, and returns how many it has emptied.
-    pub fn step(&mut self, store: &RocksStore) -> Result<u64, StorageError> {
+    /// Makes at most about one full file, and returns how many it has emptied, with the store's sequence number after that.
+    pub fn step(&mut self, store: &RocksStore, replica: &Replica) -> Result<Option<(u64, u64)>, StorageError> {
         let (full_bytes, count) = (store.flushed_blob_file_bytes(), store.blob_file_count());
         self.fewest_files = self.fewest_files.min(count);
         if self.due.is_empty() && count >= self.fewest_files + FILES_MIN as u64 {
@@ -55,7 +55,7 @@ impl Joiner {
         }
         if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes) {
             self.due.clear();
-            return Ok(0);
+            return Ok(None);
         }
         let (mut files, mut cost_bytes) = (Vec::new(), 0);
         while cost_bytes < full_bytes - full_bytes / SMALL_SHARE
@@ -75,9 +75,13 @@ impl Joiner {
         for batch in Vec::from_iter(records.into_inner()).chunks(PAYLOADS_PER_BATCH) {
             store.write_again(Table::Payloads, batch)?;
         }
+        // Its snapshot keeps the old rows. The flush may start a compaction, and a sweep skips the tables that one writes
+        // meanwhile, so the snapshot goes first. If the disk is full, the next write-back lets go of it.
+        let sequence_number = store.database().latest_sequence_number();
+        _ = replica.renew_snapshot();
         store.flush()?;
         self.emptied.extend(&files);
-        Ok(files.len() as u64)
+        Ok(Some((files.len() as u64, sequence_number)))
     }
 }
 

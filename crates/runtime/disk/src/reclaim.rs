@@ -95,13 +95,11 @@ impl Reclaimer {
     /// Takes a step, and returns whether one was due.
     pub fn step(&mut self, store: &RocksStore, replica: &Replica) -> Result<bool, StorageError> {
         let Some(mut sweep) = self.sweep.take().map_or_else(|| self.due_sweep(store), |it| Ok(Some(it)))? else {
-            let count = if is_ingesting(store) { 0 } else { self.joiner.step(store)? };
-            if count > 0 {
-                self.joined = (self.joined.0 + count, store.database().latest_sequence_number());
-                // Its snapshot keeps the files. If the disk is full, the next write-back lets go of it.
-                _ = replica.renew_snapshot();
+            let joined = if is_ingesting(store) { None } else { self.joiner.step(store, replica)? };
+            if let Some((count, sequence_number)) = joined {
+                self.joined = (self.joined.0 + count, sequence_number);
             }
-            return Ok(count > 0);
+            return Ok(joined.is_some());
         };
         let began = Instant::now();
         let has_more = self.compact_next(&mut sweep, store)?;
