@@ -139,10 +139,17 @@ class LocalCluster:
         self.stop(cell)
 
     def wait_until_caught_up(self) -> None:
-        wait_until("the cells to catch up", lambda: all(map(self._is_caught_up, self._processes)))
+        """A link may still trail steady writes by some seconds."""
+        wait_until("the cells to catch up", lambda: all(self._says(cell, "caught_up") for cell in self._processes))
 
-    def _is_caught_up(self, cell: str) -> bool:
+    def wait_until_level(self) -> None:
+        """Once writes have stopped, waits until every replica has the last of them."""
+        # A cell that has answered may then get writes to pass on, so each is asked twice.
+        cells = [*self._processes] * 2
+        wait_until("the cells to be level", lambda: all(self._says(cell, "level") for cell in cells))
+
+    def _says(self, cell: str, field: str) -> bool:
         self.check_running(cell)
         with self.connect(cell) as client:
             status = json.loads(client.execute_command("MESH", "STATUS"))
-        return bool(status["name"] == cell and status["caught_up"])
+        return bool(status["name"] == cell and status[field])

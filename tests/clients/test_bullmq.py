@@ -33,7 +33,7 @@ class BullMq(unittest.TestCase):
         for site in SITES:
             self.cluster.start(site)
         self.wait_for_jobs("depot", len(JOBS))
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         return sorted(self.node("depot"))
 
     def test_each_job_with_an_id_of_its_own_runs_once(self) -> None:

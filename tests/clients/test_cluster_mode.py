@@ -76,7 +76,7 @@ class ClusterMode(unittest.TestCase):
             self.assertEqual(tallier.process.wait(PATIENCE_SECONDS), 0)
             for outcome, names in tallier.orders.items():
                 orders[outcome] += names
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         counts = Counter({order: int(count) for key in HASHES for order, count in self.depot.hgetall(key).items()})
         return orders, counts
 

@@ -92,7 +92,7 @@ class Libraries(unittest.TestCase):
         rq: Any = importlib.import_module("rq")
         here, there = (self.enterContext(redis.Redis.from_url(self.cluster.url(cell))) for cell in "af")
         jobs = [rq.Queue(connection=here).enqueue("operator.add", number, 3) for number in range(5)]
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         rq.SimpleWorker(["default"], connection=there).work(burst=True, logging_level="ERROR")
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         self.assertEqual([job.return_value(refresh=True) for job in jobs], [3, 4, 5, 6, 7])

@@ -170,7 +170,7 @@ class Queries(unittest.TestCase):
             self.check(cell)
 
         write(depot, draw, 500, ["", "{sea}"])
-        cluster.wait_until_caught_up()
+        cluster.wait_until_level()
         cluster.kill("b")
         self.assertGreater(self.connect("ship").execute_command("FT.SEARCH", "json", "*")[0], 0)
         self.check("ship")
@@ -188,7 +188,7 @@ class Queries(unittest.TestCase):
 
         for cell in CORE:
             cluster.start(cell)
-        cluster.wait_until_caught_up()
+        cluster.wait_until_level()
         for cell in cluster.ports:
             self.check(cell)
         self.wait_until_indexed()
@@ -202,7 +202,7 @@ class Queries(unittest.TestCase):
                 document = {"kg": number, "manifest": self.draw.randbytes(1500).hex()}
                 pipe.execute_command("JSON.SET", f"s:{number}", "$", json.dumps(document))
             pipe.execute()
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         for index in ("json", "hash"):
             depot.execute_command("FT.CREATE", index, "ON", index, "SCHEMA", "$.kg", "AS", "kg", "NUMERIC")
         self.wait_until_indexed()
@@ -220,7 +220,7 @@ class Queries(unittest.TestCase):
         run: Callable[..., Any] = self.connect("ship").execute_command
         run("FT.CREATE", "sea", "PREFIX", 1, "{sea}", "SCHEMA", "kg", "NUMERIC")
         run("HSET", "{sea}1", "kg", 1)
-        self.cluster.wait_until_caught_up()
+        self.cluster.wait_until_level()
         for cell in CORE:
             cluster_port = redis.Redis(port=self.cluster.ports[cell] + 1000, protocol=2)
             self.assertEqual(cluster_port.execute_command("FT.SEARCH", "sea", "*", "NOCONTENT"), [1, b"{sea}1"])

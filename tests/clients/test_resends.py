@@ -75,7 +75,7 @@ class Resends(unittest.TestCase):
         for clerk in clerks:
             clerk.stop()
             self.assertEqual(clerk.late, [])
-        cluster.wait_until_caught_up()
+        cluster.wait_until_level()
         doubled: Counter[str] = Counter()
         with cluster.connect("ship") as ship:
             for clerk in clerks:
