@@ -49,7 +49,7 @@ pub(crate) struct Health {
     pub waiters: Waiters,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
     pub rider_observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    pub frame_observer: OnceLock<FrameObserver>,
+    pub frame_observers: parking_lot::RwLock<Vec<FrameObserver>>,
     pub fetched_merger: OnceLock<crate::fetched::FetchedMerger>,
 }
 

@@ -85,6 +85,7 @@ impl Service {
     pub fn new(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
+        executor.is_field().then(|| executor.watch_for_spent()).transpose()?;
         let (own, ahead) = (executor.clone(), executor.ahead.clone());
         let forwarding = cellmesh_forward::Setup {
             cell: executor.cell.clone(),
@@ -203,7 +204,10 @@ impl Service {
 
     /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        let leases_at = if self.executor.is_field() { None } else { self.poll_leases(waker, now) };
+        let upkeep_at = match self.executor.is_field() {
+            true => self.executor.remove_spent(waker, now),
+            false => self.poll_leases(waker, now),
+        };
         let returns_at = self.returns.lock().poll(self, waker, now);
         let parked_at = self.attendant.lock().poll(self, waker, now);
         let mut transmits = self.forwarder.poll(waker, now);
@@ -215,7 +219,7 @@ impl Service {
             self.bound_answered();
             self.executor.answered.close_held(&self.executor.cell, &self.executor.table.load());
         }
-        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).chain(returns_at).chain(parked_at).min();
+        transmits.wake_at = transmits.wake_at.into_iter().chain(upkeep_at).chain(returns_at).chain(parked_at).min();
         transmits
     }
 

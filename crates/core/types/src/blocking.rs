@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::commands::streams::reading::{Request, WITH_IDS};
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::returned::Identity;
 use crate::stream::id::Id;
 use crate::{Command, arguments};
 
@@ -90,14 +91,16 @@ pub struct Undoing {
     is_right: bool,
     /// In the order in which they were taken, each with its score if it had one.
     pub elements: Vec<(Blob, Option<Blob>)>,
+    identities: Vec<Identity>,
 }
 
 impl Undoing {
     /// A command for each element. A member that has been added again meanwhile keeps its new score, and a final removal holds.
     pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
-        self.elements.iter().map(|(element, score)| match score {
-            Some(score) => vec![&b"returning zadd"[..], &self.key, b"nx", score, element],
-            None => vec![if self.is_right { &b"returning rpush"[..] } else { b"returning lpush" }, &self.key, element],
+        let push = if self.is_right { &b"returning rpush"[..] } else { b"returning lpush" };
+        self.elements.iter().zip(&self.identities).map(move |((element, score), identity)| match score {
+            Some(score) => vec![&b"returning zadd"[..], &self.key, b"nx", score, element, identity],
+            None => vec![push, &self.key, element, identity],
         })
     }
 }
@@ -110,8 +113,25 @@ impl Command {
         matches!(name, "lpop" | "rpop" | "lmpop" | "zpopmin" | "zpopmax" | "zmpop")
     }
 
-    /// For such a pop that has found something: what puts that back.
-    pub fn undoing(&self, args: &[&[u8]], reply: &Reply) -> Option<Undoing> {
+    /// Whether it is such a pop, or a move.
+    #[inline]
+    pub fn gives_elements(&self) -> bool {
+        self.can_be_undone() || matches!(self.name.trim_start_matches('b'), "lmove" | "rpoplpush")
+    }
+
+    /// For one of those that has found something: the key that it has taken from.
+    pub fn source<'a>(&self, args: &[&'a [u8]], reply: &'a Reply) -> Option<&'a [u8]> {
+        // One that may have several keys says that first.
+        match self.can_be_undone() && (self.may_block() || self.name.ends_with("mpop")) {
+            true => {
+                reply.as_list()?.first().and_then(|key| if let Reply::Bulk(key) = key { Some(&**key) } else { None })
+            }
+            false => Some(args[1]),
+        }
+    }
+
+    /// For a pop that can be undone and has taken the elements with these identities: what puts them back.
+    pub fn undoing(&self, args: &[&[u8]], reply: &Reply, mut identities: Vec<Identity>) -> Option<Undoing> {
         fn gather(reply: &Reply, elements: &mut Vec<(Blob, Option<Blob>)>) {
             match reply {
                 Reply::Bulk(element) => elements.push((Blob::new(element), None)),
@@ -126,11 +146,13 @@ impl Command {
         let (mut elements, is_multi) = (Vec::new(), self.name.ends_with("mpop"));
         gather(reply, &mut elements);
         elements.first()?;
-        // One that may have several keys says first which it has taken from.
-        let key = if is_multi || self.may_block() { elements.remove(0).0 } else { Blob::new(args[1]) };
+        let key = Blob::new(self.source(args, reply)?);
+        elements.drain(..usize::from(is_multi || self.may_block()));
+        identities.truncate(elements.len());
+        assert_eq!(identities.len(), elements.len(), "a pop gives what it takes");
         let end = || args.get(self.key_positions(args).last()? + 1);
         let is_right = self.name.ends_with("rpop") || (is_multi && end()?.eq_ignore_ascii_case(b"right"));
-        Some(Undoing { key, is_right, elements })
+        Some(Undoing { key, is_right, elements, identities })
     }
 
     /// How the command waits, if it does and its arguments are right so far. `args` starts with its name, and fits its arity.

@@ -34,6 +34,7 @@ pub mod parked;
 mod payload;
 mod precedents;
 mod removal;
+pub mod returned;
 mod revival;
 mod rights;
 mod screened;

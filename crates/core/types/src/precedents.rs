@@ -2,7 +2,7 @@
 //!
 //! They are stored beside the element, since keys cross links in any order. Whoever pops it must be able to read them.
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit};
+use cellmesh_crdt::{Blob, Closing, Dot, Key, Unit};
 use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,8 @@ pub trait Precedence {
     /// Takes those of an element that is to be popped now, and says whether it may be. If not, the command fails and changes nothing.
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
 
-    /// Takes the name of a list's or a sorted set's unit that is removed now, or none if their whole key is.
-    fn note_removal(&self, unit: Option<&[u8]>);
+    /// Takes a list's or a sorted set's unit that is about to be removed, or none if their whole key is.
+    fn note_removal(&self, unit: Option<(&Unit, &[Closing])>);
 
     /// Shows it a command that has run, with its keys in the order of [`Command::keys`].
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply);

@@ -157,9 +157,11 @@ pub(crate) fn encode_score(score: f64) -> Blob {
     }
 }
 
+/// An [identity](crate::returned) may follow the float.
 pub(crate) fn decode_score(payload: &[u8]) -> Option<f64> {
     let mut bytes = [0; size_of::<f64>()];
-    bytes.get_mut(..payload.len())?.copy_from_slice(payload);
+    let payload = &payload[..payload.len().min(bytes.len())];
+    bytes[..payload.len()].copy_from_slice(payload);
     if payload.len() == bytes.len() {
         return Some(f64::from_le_bytes(bytes)).filter(|score| !score.is_nan());
     }

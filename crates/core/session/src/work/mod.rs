@@ -15,6 +15,7 @@ mod programs;
 mod reach;
 mod scan;
 mod search;
+mod spent;
 mod stock;
 mod stragglers;
 mod tickets;

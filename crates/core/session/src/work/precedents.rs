@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Dot, Key, Knowledge, Now, Position, Vector};
+use cellmesh_crdt::{Blob, Border, Closing, Dot, Key, Knowledge, Now, Position, Unit, Vector};
 use cellmesh_forward::Handout;
 use cellmesh_mesh::View;
 use cellmesh_replica::Refusal;
 use cellmesh_resp::Reply;
+use cellmesh_types::returned::{self, Identity};
 use cellmesh_types::{Command, Precedence, Precedent, parked};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
@@ -108,15 +109,18 @@ struct Try {
     /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
     removed: Vec<u64>,
     taken: Vec<(Position, u64)>,
+    /// The identities of those, and of the ones that are to be noted as [spent](super::spent).
+    identities: Vec<Identity>,
+    spent: Vec<(Position, Identity)>,
 }
 
-/// The same, for the data types to ask.
-pub(super) struct Judge<'a>(&'a Precedents, &'a Executor);
+/// The same, for the data types to ask. It knows whether its command spends what it takes.
+pub(super) struct Judge<'a>(&'a Precedents, &'a Executor, bool);
 
 impl Precedents {
     #[inline]
-    pub(super) fn at<'a>(&'a self, executor: &'a Executor) -> Judge<'a> {
-        Judge(self, executor)
+    pub(super) fn at<'a>(&'a self, executor: &'a Executor, spends: bool) -> Judge<'a> {
+        Judge(self, executor, spends)
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
@@ -174,6 +178,17 @@ impl Precedents {
     /// The elements that this try has taken, in order.
     pub fn taken(&self) -> Vec<(Position, u64)> {
         self.change(|state| std::mem::take(&mut state.this_try.taken))
+    }
+
+    /// Their identities.
+    pub fn identities(&self) -> Vec<Identity> {
+        self.change(|state| std::mem::take(&mut state.this_try.identities))
+    }
+
+    /// The elements that this try has spent.
+    #[inline]
+    pub fn take_spent(&self) -> Vec<(Position, Identity)> {
+        self.state.borrow_mut().as_mut().map(|state| std::mem::take(&mut state.this_try.spent)).unwrap_or_default()
     }
 
     /// Those of the elements that a lone pop has taken in this try.
@@ -344,6 +359,13 @@ impl Precedence for Judge<'_> {
                 }
             });
         }
+        if self.2
+            && let Some(at) = command.source(args, reply).map(Position::of)
+        {
+            self.0.change(|State { this_try: Try { identities, spent, .. }, .. }| {
+                spent.extend(identities.drain(..).map(|identity| (at, identity)));
+            });
+        }
         let listed = &self.1.listed;
         let may_list = matches!(command.group(), "sortedset" | "set" | "list") && !matches!(reply, Reply::Integer(_));
         let may_lack = !command.is_write && keys.first().is_some_and(|key| listed.has_any(key.clock_ms()));
@@ -364,9 +386,12 @@ impl Precedence for Judge<'_> {
     }
 
     #[inline]
-    fn note_removal(&self, unit: Option<&[u8]>) {
-        if self.0.lists_takes.get() {
-            self.0.change(|state| state.this_try.removed.push(unit.map_or(WHOLE_KEY, xxh3_64)));
+    fn note_removal(&self, unit: Option<(&Unit, &[Closing])>) {
+        if self.0.lists_takes.get() || self.2 {
+            self.0.change(|State { this_try, .. }| {
+                this_try.removed.push(unit.map_or(WHOLE_KEY, |(unit, _)| xxh3_64(&unit.name)));
+                this_try.identities.extend(unit.map(|(unit, closings)| returned::identity(unit, closings)));
+            });
         }
     }
 

@@ -187,15 +187,16 @@ impl<'a> Entry<'a> {
 
     /// Removes a unit if it shows, and says whether it did.
     pub(crate) fn remove_unit(&mut self, name: &[u8]) -> bool {
-        let was_there = self.has_unit(name);
+        let is_element = matches!(Kind::named(name), Some(Kind::List | Kind::Ranked));
+        let precedence = self.precedence.filter(|_| is_element);
+        let was_there = self.read(name, |unit, closings| {
+            let note = || precedence.inspect(|it| it.note_removal(Some((unit, closings))));
+            value::is_visible(unit, closings).then(note)
+        });
+        let was_there = was_there.is_some();
         if was_there {
             self.overwrite(name, b"");
             removal::remove_unit(self, name);
-            if let Some(precedence) = self.precedence
-                && [Kind::List, Kind::Ranked].iter().any(|kind| name.first() == Some(&kind.tag()))
-            {
-                precedence.note_removal(Some(name));
-            }
         } else if self.has_seals {
             self.clear_losers(name);
         }

@@ -6,12 +6,12 @@ use cellmesh_crdt::Key;
 use cellmesh_crdt::protocol::V8;
 use cellmesh_resp::{Args as Request, Reply};
 
-use crate::arguments::Args;
+use crate::arguments::{self, Args};
 use crate::command::{Command, Handler, KeyLayout, Keys};
-use crate::edge;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::{edge, returned};
 
 /// The error for a command that stores or sends what an unfinished upgrade has brought.
 pub const UNFINISHED_UPGRADE: &str = "ERR this command works only after MESH UPGRADE FINISH";
@@ -68,13 +68,26 @@ fn remove_members(entry: &mut Entry, kind: Kind, members: Args) -> Outcome {
     Ok(Reply::count(members.iter().filter(|member| entry.remove_finally(&kind.unit_name(member))).count()))
 }
 
-/// Had the pop not run, the final removal would have taken the element.
+/// The element's identity comes last. Had the pop not run, a final removal would have taken the element.
 fn put_back(entry: &mut Entry, name: &str, args: Args) -> Outcome {
-    let member = args.last().filter(|_| name == "zadd").map(|member| Kind::Ranked.unit_name(member));
-    match entry.is_veiled() || member.is_some_and(|unit_name| entry.is_member_sealed(&unit_name)) {
-        true => Ok(Reply::count(0)),
-        false => Command::find(name.as_bytes()).expect("it is in the table").run_on(entry, args),
+    check_protocol(entry)?;
+    let (identity, args) = args.split_last().ok_or(Failure::SYNTAX)?;
+    let identity = (*identity).try_into().map_err(|_| Failure::SYNTAX)?;
+    let member = match (name, args) {
+        ("zadd", [b"nx", score, member]) => Some((Kind::Ranked.unit_name(member), arguments::float(score)?)),
+        ("lpush" | "rpush", [_]) => None,
+        _ => return Err(Failure::SYNTAX),
+    };
+    if entry.is_veiled() || member.as_ref().is_some_and(|(unit_name, _)| entry.is_member_sealed(unit_name)) {
+        return Ok(Reply::count(0));
     }
+    let reply = Command::find(name.as_bytes()).expect("it is in the table").run_on(entry, args)?;
+    match member {
+        None => returned::keep_at_end(entry, name == "rpush", identity),
+        Some(_) if reply == Reply::count(0) => {}
+        Some((unit_name, score)) => returned::keep_with_score(entry, &unit_name, score, identity),
+    }
+    Ok(reply)
 }
 
 fn remove_edge(entry: &mut Entry, args: Args) -> Outcome {

@@ -296,18 +296,86 @@ fn a_pop_whose_own_disk_holds_back_its_reply_loses_nothing() {
     }
 }
 
-/// A known bug: see `journal/bugs/returns-2-a-ships-finished-job-comes-back.md`.
-#[test]
-#[should_panic(expected = "has come back")]
-fn an_element_that_a_ship_has_popped_by_itself_does_not_go_back() {
-    let (mut world, key) = (World::meshed(3), "{own}q");
-    let [leader, asker, _] = homes_of(&world, key);
-    assert_eq!(world.run_at(FIELD, "RPUSH {own}q a b"), "2");
+/// Fills `{own}q`, which the field cell holds. Returns its leader, and another home.
+fn filled_at_the_ship(fill: &str) -> (World, [&'static str; 2]) {
+    let mut world = World::meshed(3);
+    let [leader, asker, _] = homes_of(&world, "{own}q");
+    assert!(!world.run_at(FIELD, &fill.replace("{q}", "{own}q")).contains('-'));
     world.pass(SECOND);
+    (world, [leader, asker])
+}
+
+/// The pop has run, and its answer will come to no client.
+fn pop_in_vain(world: &mut World, [leader, asker]: [&str; 2], pop: &str) {
     world.hold_answers(leader, asker, SECOND / 2);
-    let client = start_pop(&mut world, asker, leader, "LPOP {own}q");
+    let client = start_pop(world, asker, leader, pop);
     world.hang_up(client);
+}
+
+#[test]
+fn an_element_that_a_ship_has_popped_by_itself_does_not_go_back() {
+    let (mut world, homes @ [leader, _]) = filled_at_the_ship("RPUSH {q} a b");
+    pop_in_vain(&mut world, homes, "LPOP {own}q");
     assert_eq!(world.run_at(FIELD, "LPOP {own}q"), "a");
     world.pass(SECOND * 3);
     assert_eq!(world.run_at(leader, "LLEN {own}q"), "1", "a finished job has come back");
+}
+
+#[test]
+fn only_what_a_dark_ship_has_not_given_stays_back_however_often_it_was_returned() {
+    let of_lists = ("LPOP {own}q 2", "LRANGE {own}q 0 -1");
+    let of_members = ("ZPOPMIN {own}q 2", "ZRANGE {own}q 0 -1");
+    let cases = [
+        (LIST, of_lists, "LPOP {own}q", "[b c d]"),
+        (LIST, of_lists, "BLPOP {own}none {own}q 0", "[b c d]"),
+        (LIST, of_lists, "RPOP {own}q", "[a b c]"),
+        (LIST, of_lists, "LMOVE {own}q {own}q LEFT RIGHT", "[b c d a]"),
+        (LIST, of_lists, "MULTI; LPOP {own}q; RPUSH {own}q a; EXEC", "[b c d a]"),
+        (LIST, of_lists, "EVAL \"return redis.call('lpop', KEYS[1], 3)\" 1 {own}q", "[d]"),
+        (RANKED, of_members, "ZPOPMIN {own}q", "[b c d]"),
+        (RANKED, of_members, "BZMPOP 0 2 {own}none {own}q MIN COUNT 3", "[d]"),
+        (RANKED, of_members, "ZPOPMIN {own}q; ZADD {own}q 0.1 a", "[a b c d]"),
+        ("ZINCRBY {q} 1 a; ZINCRBY {q} 2 b; ZADD {q} 3 c 4 d", of_members, "ZPOPMIN {own}q", "[b c d]"),
+    ];
+    for (fill, (pop, show), own_pop, left) in cases {
+        let (mut world, homes @ [leader, _]) = filled_at_the_ship(fill);
+        world.cut(FIELD, &CORES);
+        assert!(!world.run_at(FIELD, own_pop).contains('-'));
+        for _ in 0..2 {
+            pop_in_vain(&mut world, homes, pop);
+            world.pass(SECOND * 3);
+            assert_eq!(world.run_at(leader, show), "[a b c d]", "nothing waits for the ship");
+        }
+        world.reboot(FIELD);
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!([leader, FIELD].map(|cell| world.run_at(cell, show)), [left; 2], "{own_pop}");
+    }
+}
+
+#[test]
+fn a_worker_that_waits_at_a_ship_gets_a_returned_element_only_if_the_ship_has_not_given_it() {
+    for (own_pop, given) in [("LPOP {own}q", "[{own}q next]"), ("LLEN {own}q", "[{own}q a]")] {
+        let (mut world, homes @ [leader, _]) = filled_at_the_ship("RPUSH {q} a");
+        pop_in_vain(&mut world, homes, "LPOP {own}q");
+        world.run_at(FIELD, own_pop);
+        while world.run_at(FIELD, "LLEN {own}q") != "0" {
+            world.step();
+        }
+        let worker = world.connect(FIELD);
+        world.send(worker, "BLPOP {own}q 0");
+        world.pass(SECOND * 3);
+        world.run_at(leader, "RPUSH {own}q next");
+        assert_eq!(world.receive(worker, 1), given);
+    }
+}
+
+#[test]
+fn a_member_that_is_added_again_after_a_ship_has_given_it_goes_back() {
+    let (mut world, homes @ [leader, _]) = filled_at_the_ship("ZADD {q} 1 a");
+    assert_eq!(world.run_at(FIELD, "ZPOPMIN {own}q; ZADD {own}q 1 a"), "[a 1]; 1");
+    world.pass(SECOND);
+    pop_in_vain(&mut world, homes, "ZPOPMIN {own}q");
+    world.pass(SECOND * 3);
+    assert_eq!([leader, FIELD].map(|cell| world.run_at(cell, "ZINCRBY {own}q 0 a; ZCARD {own}q")), ["1; 1"; 2]);
 }

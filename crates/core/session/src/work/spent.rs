@@ -1,0 +1,130 @@
+//! A field cell pops by itself, so it may have given an element that a leader then [returns](crate::leaders::Returns).
+//!
+//! Its removal leaves no trace, and no leader can wait for a dark cell. So the field cell notes each element that it gives as *spent*.
+//! If such a one comes back in a merge, the cell removes it again, and at the latest before its next pop there.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Key, KeyDelta, Now, Position, probe, protocol};
+use cellmesh_replica::{Access, Note, Notes, Refusal};
+use cellmesh_types::Command;
+use cellmesh_types::returned::{self, Identity};
+use parking_lot::Mutex;
+
+use super::Executor;
+use super::precedents::Precedents;
+
+/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+const SPENT_PREFIX: &[u8] = b"once1/user/\0spent/";
+/// Then an identity and a key. The value is the name of the unit that has come back.
+const BACK_PREFIX: &[u8] = b"spent1/";
+/// The time until a removal that was refused is tried again.
+const PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Spent {
+    /// The spent elements that have come back, by key, with their units.
+    back: Mutex<BTreeMap<Blob, BTreeMap<Identity, Blob>>>,
+    waker: OnceLock<Waker>,
+}
+
+fn spent_name(position: Position, identity: Identity) -> Blob {
+    [SPENT_PREFIX, &position.0.to_be_bytes(), &identity].concat().into()
+}
+
+fn back_name(key: &[u8], identity: Identity) -> Blob {
+    [BACK_PREFIX, &identity, key].concat().into()
+}
+
+impl Spent {
+    fn add(&self, key: Blob, identity: Identity, unit: Blob) {
+        self.back.lock().entry(key).or_default().insert(identity, unit);
+        self.waker.get().into_iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Removes those that have come back to this key, which is locked. Returns them.
+    pub(super) fn remove_from(&self, name: &[u8], key: &mut dyn Key) -> Vec<Identity> {
+        let back = self.back.lock().get(&Blob::new(name)).cloned().unwrap_or_default();
+        back.iter().for_each(|(identity, unit)| returned::remove(key, unit, *identity));
+        back.into_keys().collect()
+    }
+}
+
+impl Executor {
+    /// Has a field cell look out for spent elements, and takes up those that an earlier run has found.
+    pub fn watch_for_spent(self: &Arc<Self>) -> Result<(), Refusal> {
+        for (name, unit) in self.replica.notes(BACK_PREFIX, b"", usize::MAX)? {
+            if let Some((identity, key)) = name[BACK_PREFIX.len()..].split_first_chunk() {
+                self.spent.add(Blob::new(key), *identity, unit);
+            }
+        }
+        let weak = Arc::downgrade(self);
+        self.replica.observe_frames(move |_, keys| _ = weak.upgrade().inspect(|it| it.find_spent(keys)));
+        Ok(())
+    }
+
+    /// Whether the elements that this command takes are to be noted.
+    #[inline]
+    pub(super) fn spends(&self, command: &Command) -> bool {
+        self.is_field() && command.gives_elements() && self.replica.allows(protocol::V8)
+    }
+
+    /// Notes what some work has given, in its own record.
+    #[inline]
+    pub(super) fn note_spent(&self, precedents: &Precedents, notes: &mut Notes, now: Now) {
+        for (position, identity) in precedents.take_spent() {
+            notes.put(&spent_name(position, identity), Some(self.tokens.outlasting(&(), now)));
+        }
+    }
+
+    /// Looks through keys that are locked, and about to be merged.
+    fn find_spent(&self, keys: &[KeyDelta]) {
+        for KeyDelta { position, key, units, .. } in keys {
+            for (unit, identity) in units.iter().filter_map(|unit| Some((unit, returned::kept(unit)?))) {
+                if self.replica.note(&spent_name(*position, identity)).is_ok_and(|note| note.is_some()) {
+                    probe!("session: an element that a field cell has given comes back");
+                    // A disk that refuses this does not save the merge either.
+                    let note = Note { name: back_name(key, identity), value: Some(unit.name.clone()) };
+                    drop(self.replica.put_notes_in_reserve(vec![note]));
+                    self.spent.add(key.clone(), identity, unit.name.clone());
+                }
+            }
+        }
+    }
+
+    /// Removes the spent elements that have come back. Returns the uptime at which to call it again.
+    #[inline]
+    pub fn remove_spent(&self, waker: &Waker, now: Now) -> Option<Duration> {
+        self.spent.waker.get_or_init(|| waker.clone());
+        let keys = Vec::from_iter(self.spent.back.lock().keys().cloned());
+        let mut due_at = None;
+        for name in keys {
+            let removed = self.ahead.execute(&[&name], Access::Delete, now, |locked, notes| {
+                let removed = self.spent.remove_from(&name, &mut *locked[0]);
+                removed.iter().for_each(|identity| notes.put(&back_name(&name, *identity), None));
+                removed
+            });
+            let mut back = self.spent.back.lock();
+            let left = back.entry(name.clone()).or_default();
+            let is_held = |map: &Arc<cellmesh_map::Map>| map.range_at(Position::of(&name)).member(&self.cell).is_some();
+            match removed {
+                Ok(removed) => removed.value.iter().for_each(|identity| _ = left.remove(identity)),
+                Err(_) if self.view.load().map.as_ref().is_none_or(is_held) => {}
+                Err(_) => {
+                    let notes =
+                        std::mem::take(left).into_keys().map(|it| Note { name: back_name(&name, it), value: None });
+                    // Notes that stay have the key looked at once more after a restart.
+                    drop(self.replica.put_notes_in_reserve(notes.collect()));
+                }
+            }
+            match left.is_empty() {
+                true => _ = back.remove(&name),
+                false => due_at = Some(now.uptime + PAUSE),
+            }
+        }
+        due_at
+    }
+}
