@@ -53,7 +53,7 @@ impl Group<'_> {
                 note.widen([*id; 2], [(foreign.dot.actor, foreign.dot.sequence)]);
             }
         }
-        let notes = &mut *self.progress.dropped;
+        let notes = &mut self.progress.setbacks.dropped;
         notes.retain(|Dropped { span: [first, last], .. }| !entries::ranks(entry.stored(), *first, *last).is_empty());
         if !note.readers.is_empty() {
             notes.push(Dropped { name: fresh_name(entry), ..note });
@@ -70,7 +70,7 @@ impl Progress {
     #[cold]
     pub(super) fn take_back_dropped(&mut self, stored: &mut dyn Key, group: &[u8], birth: &Birth, notes: &[Dropped]) {
         let had_them = |note: &&Dropped| note.readers.iter().any(|(it, first)| self.readers.get(it) >= Some(first));
-        let missed = notes.iter().filter(|note| !self.dropped.contains(note)).filter(had_them);
+        let missed = notes.iter().filter(|note| !self.setbacks.dropped.contains(note)).filter(had_them);
         let spans = Vec::from_iter(missed.map(|note| note.span));
         if !spans.is_empty() {
             self.take_back_in(stored, group, birth, &spans);

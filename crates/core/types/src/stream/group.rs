@@ -15,6 +15,7 @@ use super::lanes::{self, Listed, Ticket};
 use super::layout::{self, Annex, Role};
 use super::pending::{Holder, TIE};
 use super::progress::{Birth, Progress};
+use super::replays::{self, Replay};
 use super::settling::{self, Ruling};
 use super::shelf::Shelf;
 use super::{leftovers, tickets};
@@ -78,6 +79,7 @@ pub(crate) fn exists(key: &mut dyn Key, name: &[u8]) -> bool {
 
 /// Removes all of a group, or what readers have left of one.
 pub(crate) fn remove(entry: &mut Entry, name: &[u8]) {
+    replays::note_removal(entry, name);
     let mut names = Vec::from([Role::Birth, Role::Progress].map(|role| Blob::new(&role.name(name))));
     for role in [Role::Consumer, Role::Pending] {
         for_each_unit(entry, &role.name_in(name, b""), |unit| names.push(unit.name.clone()));
@@ -124,7 +126,8 @@ impl<'a> Group<'a> {
     /// A group that exists once it is [started](Self::start_at).
     pub(super) fn unborn(entry: &mut Entry, name: &'a [u8]) -> Self {
         let mut birth = Birth { names: [fresh_name(entry)].into(), ..Birth::default() };
-        let (progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
+        let (mut progress, acknowledged, may_annex) = (Progress::new(), BTreeMap::new(), entry.allows(V7));
+        progress.add_replays(replays::of_removals(entry.stored()));
         birth.annex.is_clean = may_annex;
         Self {
             name,
@@ -145,6 +148,8 @@ impl<'a> Group<'a> {
         let below = tickets::up_to(entry.stored(), id);
         let unread = below.without(&progress.reached(entry.stored()));
         let reached = below.without(&tickets::expired(entry, &unread));
+        let taken = progress.given(entry.stored(), birth).without(&reached);
+        progress.add_replays(Replay::new(entry, &taken));
         progress.move_to(entry.stored(), birth, &reached);
         birth.start = progress.marks.clone();
         birth.annex.are_passes_noted = self.may_annex && !birth.start.is_empty();
@@ -212,18 +217,20 @@ impl<'a> Group<'a> {
         let birth = layout::read(entry.shown(), &Role::Birth.name(name)).into_iter().reduce(Birth::joined)?;
         let stored = entry.stored();
         let versions = stored.unit(&Role::Progress.name(name)).map_or(&[][..], |unit| unit.versions(ASSIGNMENT));
-        let (mut dropped, mut foreign) = (Vec::new(), Vec::new());
+        let (mut dropped, mut foreign, mut foreign_sides) = (Vec::new(), Vec::new(), Vec::new());
         let sides = versions.iter().filter_map(|version| {
             let mut progress: Progress = payload::decode(version)?;
-            dropped.extend(progress.dropped.iter().cloned());
+            dropped.extend(progress.setbacks.dropped.iter().cloned());
             progress.readers.insert(version.dot.actor, version.dot.sequence);
             let counts = !progress.births.is_disjoint(&birth.names);
             foreign.extend((!counts).then(|| version.clone()));
+            foreign_sides.extend((!counts).then(|| progress.clone()));
             counts.then_some(progress)
         });
         let is_stored = side.is_none();
         let mut sides = sides.chain(side).collect_vec();
         let mut is_settled = is_stored && versions.len() == 1 && sides.len() == 1;
+        let mut replays = foreign_sides.iter().filter_map(|side| Replay::of_foreign(stored, side)).collect_vec();
         let (mut shelf, united) = Shelf::read(stored, name, &birth, &sides);
         sides.extend(united);
         is_settled &= !shelf.is_changed;
@@ -231,26 +238,33 @@ impl<'a> Group<'a> {
         let may_shelve = stored.allows(V8);
         dropped = dropped.into_iter().sorted().dedup().collect();
         for side in &mut sides {
-            if !is_settled {
-                side.take_back_dropped(stored, name, &birth, &dropped);
+            let (is_doubted, rewind) = (!birth.annex.revivals.is_subset(&side.births), birth.rewind_missed_by(side));
+            is_settled &= !is_doubted && rewind.is_none();
+            if is_settled {
+                continue;
             }
-            if !birth.annex.revivals.is_subset(&side.births) {
+            let given = side.given(stored, &birth);
+            side.take_back_dropped(stored, name, &birth, &dropped);
+            if is_doubted {
                 side.take_back_doubted(stored, name, &birth);
-                is_settled = false;
             }
-            if let Some(id) = birth.rewind_missed_by(side) {
+            if let Some(id) = rewind {
                 side.rewind(stored, &birth, id);
-                is_settled = false;
             }
+            let taken = given.without(&side.given(stored, &birth));
+            replays.extend(Replay::of_side(stored, side, &taken));
         }
-        let mut rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides) };
+        let mut rulings = if is_settled { Vec::new() } else { settling::rulings(stored, name, &birth, &sides, &shelf) };
         for version in foreign.iter().filter(|_| may_shelve) {
             shelf.add(stored, name, version, &sides, &rulings);
         }
         shelf.judge(stored, name, &mut rulings);
-        let joined =
-            |sides: &[Progress]| Progress { dropped: Annex(dropped), ..Progress::joined(stored, &birth, sides) };
-        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| joined(&sides));
+        let progress = sides.pop_if(|_| is_settled).unwrap_or_else(|| {
+            let mut joined = Progress::joined(stored, &birth, &sides);
+            joined.setbacks.dropped = dropped;
+            joined.add_replays(replays);
+            joined
+        });
         let (mut acknowledged, mut expired_consumers) = Default::default();
         if !birth.annex.is_clean && entry.has_expired_data() {
             let consumers = entry.expired_dependents(&Role::Consumer.name_in(name, b""));
@@ -393,7 +407,7 @@ impl<'a> Group<'a> {
             true => payload::encode(&self.progress),
             false => payload::encode(&Progress {
                 annex: Annex::default(),
-                dropped: Annex::default(),
+                setbacks: Annex::default(),
                 ..self.progress.clone()
             }),
         }

@@ -76,6 +76,12 @@ pub(crate) fn last(key: &mut dyn Key, lane: Actor) -> Option<Listed> {
     sorted(key).last_up_to(&prefix(lane), &prefix(lane)).map(|entry| Listed::of(&entry))
 }
 
+/// The lane's last entry whose number is not above this one.
+pub(crate) fn last_at_most(key: &mut dyn Key, lane: Actor, number: u64) -> Option<Listed> {
+    let rank = ranks_after(key, lane, number).start.checked_sub(1)?;
+    sorted(key).get(rank, &prefix(lane)).map(|entry| Listed::of(&entry))
+}
+
 /// The lane's last entry whose id is not above this one.
 pub(crate) fn last_up_to(key: &mut dyn Key, lane: Actor, id: Id) -> Option<Listed> {
     let mut sorted = sorted(key);

@@ -37,10 +37,12 @@ pub(crate) enum Role {
     Reprieve,
     /// From protocol 8 on, by id: the stamp of a deleted entry that is a [bridge](super::bridges).
     Bridge,
+    /// From protocol 8 on: the one [replay](super::replays) of the groups that were removed.
+    Replay,
 }
 
 impl Role {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Entry,
         Self::Header,
         Self::Birth,
@@ -50,6 +52,7 @@ impl Role {
         Self::Link,
         Self::Reprieve,
         Self::Bridge,
+        Self::Replay,
     ];
 
     pub fn of(unit_name: &[u8]) -> Option<Self> {

@@ -18,6 +18,7 @@ mod passed;
 pub(crate) mod pending;
 pub(crate) mod portable;
 mod progress;
+mod replays;
 pub(crate) mod saved;
 mod settling;
 mod shelf;

@@ -89,7 +89,7 @@ impl<'a> Exporter<'a> {
             }
             Role::Birth => (layout::rest_of(unit_name), &[][..]),
             Role::Consumer | Role::Pending => layout::group_and_rest(unit_name),
-            Role::Progress | Role::Link | Role::Reprieve | Role::Bridge => return None,
+            Role::Progress | Role::Link | Role::Reprieve | Role::Bridge | Role::Replay => return None,
         };
         self.group = self.group.take().filter(|group| group.name == name).or_else(|| Group::read(entry, name));
         let key = entry.shown();

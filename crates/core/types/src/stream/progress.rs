@@ -9,6 +9,7 @@ use super::dropped::Dropped;
 use super::id::Id;
 use super::lanes::Marks;
 use super::layout::Annex;
+use super::replays::Replay;
 use super::tickets::{self, Packed};
 use crate::expiry::stretches::Stretches;
 
@@ -92,8 +93,14 @@ pub(crate) struct Progress {
     pub(super) skipped: Option<(Id, Id)>,
     pub read_count: Option<u64>,
     pub(super) annex: Annex<Exceptions>,
-    /// From protocol 8 on. Only a progress that was [joined](Self::joined) has any, and that always has the annex before it.
-    pub(super) dropped: Annex<Vec<Dropped>>,
+    /// From protocol 8 on. Only a progress that was [joined](Self::joined) or set has any, and that always has the annex before it.
+    pub(super) setbacks: Annex<Setbacks>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Setbacks {
+    pub dropped: Vec<Dropped>,
+    pub replays: Vec<Replay>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -203,6 +210,7 @@ impl Progress {
         let gaps = tickets::under(stored, &all.marks).without(&reached);
         all.annex.gaps = tickets::occupied(stored, &gaps);
         all.annex.is_mixed = true;
+        all.add_replays(sides.iter().flat_map(|side| side.setbacks.replays.iter().copied()));
         all.note_passed(stored, &reached.without(&given));
         all
     }

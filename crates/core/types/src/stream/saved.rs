@@ -32,7 +32,7 @@ pub(crate) fn items(entry: &mut Entry, units: &[Unit], is_last_page: bool) -> Ve
 fn item<'a>(entry: &mut Entry, unit: &'a Unit, last_group: &mut Option<Group<'a>>) -> Option<Saved> {
     let (role, saved) = (Role::of(&unit.name)?, Saved::winner(unit, ASSIGNMENT)?);
     let (name, rest) = match role {
-        Role::Entry | Role::Link | Role::Reprieve | Role::Bridge => return Some(saved),
+        Role::Entry | Role::Link | Role::Reprieve | Role::Bridge | Role::Replay => return Some(saved),
         Role::Header => return Some(Saved { payload: payload::encode(&Header::read(entry.shown())), ..saved }),
         Role::Birth | Role::Progress => return None,
         Role::Consumer | Role::Pending => layout::group_and_rest(&unit.name),

@@ -14,6 +14,7 @@ use super::layout::{Role, entry_name};
 use super::pending::{Delivery, deliveries};
 use super::progress::{Birth, Progress};
 use super::saved::dots_of;
+use super::shelf::Shelf;
 use crate::expiry::stretches::Stretches;
 use crate::kind::for_each_unit;
 use crate::payload;
@@ -47,7 +48,13 @@ impl Side<'_> {
 }
 
 #[cold]
-pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: &[Progress]) -> Vec<Ruling> {
+pub(super) fn rulings(
+    stored: &mut dyn Key,
+    group: &[u8],
+    birth: &Birth,
+    sides: &[Progress],
+    shelf: &Shelf,
+) -> Vec<Ruling> {
     probe!("a group was read at two cells apart");
     let sides =
         sides.iter().map(|it| Side { progress: it, reached: it.reached(stored), given: it.given(stored, birth) });
@@ -58,31 +65,40 @@ pub(super) fn rulings(stored: &mut dyn Key, group: &[u8], birth: &Birth, sides: 
         let is_common = |delivery| !sides.is_empty() && sides.iter().all(|side| side.progress.has_seen(delivery));
         let is_plain = matches!(unit.versions(ASSIGNMENT), [only] if is_common(only));
         if !is_plain || deliveries(unit).next().is_none() {
-            cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides)));
+            cases.push((Id::ending(&unit.name), unit.versions(ASSIGNMENT).len(), by_ticket(unit, &sides, shelf)));
         }
     });
     let rule = |(id, count, tickets): (Id, usize, BTreeMap<Ticket, Vec<Version>>)| {
         let is_gone = stored.unit(&entry_name(id)).is_none();
         let staying = |(ticket, mut tied): (Ticket, Vec<Version>)| {
-            let mut givers = sides.iter().filter(|side| side.was_given(id, ticket, is_gone)).peekable();
-            // A delivery from before a rewind is tied to no later one, since another cell may be replacing it.
-            if givers.peek().is_some() {
-                tied.retain(|it| givers.clone().any(|side| side.progress.has_seen(it)));
+            let givers = sides.iter().filter(|side| side.was_given(id, ticket, is_gone)).map(|side| side.progress);
+            let givers = givers.collect_vec();
+            // A delivery from before a rewind is tied to no other, since another cell may be replacing it.
+            if !givers.is_empty() {
+                tied.retain(|it| givers.iter().any(|giver| giver.has_seen(it)));
             }
-            givers
-                .all(|side| tied.iter().any(|it| side.progress.has_seen(it)))
-                .then(|| tied.iter().map(|it| it.dot).collect())
+            let (holders, finishers): (Vec<&Progress>, Vec<_>) =
+                givers.iter().partition(|giver| tied.iter().any(|it| giver.has_seen(it)));
+            let is_current = |side: &&Progress| !holders.iter().any(|holder| side.lacks_replay_of(holder, id));
+            let dots = tied.iter().map(|it| it.dot);
+            if finishers.iter().any(is_current) {
+                Vec::new()
+            } else if !holders.is_empty() && holders.iter().all(is_current) {
+                vec![dots.collect()]
+            } else {
+                dots.map(|dot| vec![dot]).collect()
+            }
         };
-        let staying = tickets.into_iter().filter_map(staying).collect_vec();
+        let staying = tickets.into_iter().flat_map(staying).collect_vec();
         (count > 1 || staying.is_empty()).then_some((id, staying))
     };
     cases.into_iter().filter_map(rule).collect()
 }
 
-/// The unit's deliveries, by the ticket of what was delivered. One that no side has seen belongs to an earlier group.
-fn by_ticket(unit: &Unit, sides: &[Side]) -> BTreeMap<Ticket, Vec<Version>> {
+/// The unit's deliveries, by the ticket of what was delivered. One that is shelved, or that no side has seen, belongs to an earlier group.
+fn by_ticket(unit: &Unit, sides: &[Side], shelf: &Shelf) -> BTreeMap<Ticket, Vec<Version>> {
     let mut tickets = BTreeMap::<_, Vec<_>>::new();
-    for version in deliveries(unit).filter(|version| sides.iter().any(|side| side.progress.has_seen(version))) {
+    for version in deliveries(unit).filter(|it| !shelf.has(it) && sides.iter().any(|side| side.progress.has_seen(it))) {
         if let Some(Delivery { ticket, .. }) = payload::decode(version) {
             tickets.entry(ticket).or_default().push(version.clone());
         }

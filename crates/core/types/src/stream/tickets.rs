@@ -49,6 +49,14 @@ pub(crate) fn first_in(key: &mut dyn Key, (first, last): Stretch) -> Option<List
     lanes::first_after(key, last.actor, first.saturating_sub(1)).filter(|it| it.ticket.number <= last.sequence)
 }
 
+/// The lowest and the highest id of the set's entries, if it has any.
+pub(crate) fn span(key: &mut dyn Key, set: &Stretches) -> Option<[Id; 2]> {
+    let ends = |stretch @ (_, last): Stretch| {
+        Some([first_in(key, stretch)?.id, lanes::last_at_most(key, last.actor, last.sequence)?.id])
+    };
+    set.iter().filter_map(ends).reduce(|[first, last], [low, high]| [first.min(low), last.max(high)])
+}
+
 pub(crate) fn count_in(key: &mut dyn Key, (first, last): Stretch) -> usize {
     let [from, beyond] = [first.saturating_sub(1), last.sequence].map(|it| lanes::ranks_after(key, last.actor, it));
     from.len().saturating_sub(beyond.len())

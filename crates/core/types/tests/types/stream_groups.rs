@@ -299,6 +299,29 @@ fn a_read_beside_a_new_group_counts_with_its_acknowledgements_once_a_third_cell_
 }
 
 #[test]
+fn what_a_group_that_is_made_anew_has_given_stays_pending_though_a_ship_keeps_the_old_one() {
+    for old_read in ["XREADGROUP GROUP g c NOACK STREAMS s >", "XREADGROUP GROUP g c STREAMS s >; XACK s g 1"] {
+        let mut cells = both_with(&format!("XADD s 1 n 1; XGROUP CREATE s g 0; {old_read}"));
+        run(&mut cells[0], "XGROUP DESTROY s g; XGROUP CREATE s g 0; XREADGROUP GROUP g c STREAMS s >");
+        run(&mut cells[1], "XGROUP SETID s g $");
+        merge_all(&mut cells);
+        assert_eq!(cells.each_mut().map(pending_count), [1; 2], "{old_read}");
+    }
+}
+
+#[test]
+fn an_acknowledgement_ends_a_concurrent_delivery_of_the_same_replay() {
+    for replay in ["XGROUP SETID s g 0; ".repeat(6), "XGROUP DESTROY s g; XGROUP CREATE s g 0; ".repeat(6)] {
+        let replay = replay.replace("g 0; ", "g 0; XREADGROUP GROUP g c NOACK STREAMS s >; ");
+        let mut cells = both_with(&format!("XADD s 1 n 1; XGROUP CREATE s g $; {replay}XGROUP SETID s g 0"));
+        run(&mut cells[0], "XREADGROUP GROUP g c STREAMS s >");
+        run(&mut cells[1], "XREADGROUP GROUP g c STREAMS s >; XACK s g 1");
+        merge_all(&mut cells);
+        assert_eq!(cells.each_mut().map(pending_count), [0; 2], "{replay}");
+    }
+}
+
+#[test]
 fn a_read_beside_a_new_group_keeps_nothing_from_that_and_is_gone_after_two_rounds() {
     for rounds in [0, 2] {
         let mut cells = with_a_shelved_read();

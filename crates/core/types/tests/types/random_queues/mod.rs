@@ -183,7 +183,9 @@ fn a_stream_and_its_group_merge_as_the_manual_says() {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    [2985, 6675, 9460, 11_840, 13_908, 16_406, 17_896, 30_802].into_iter().for_each(run::<streams::Deed>);
+    [2985, 6675, 9460, 11_840, 13_908, 16_406, 17_896, 27_219, 30_802, 38_464, 51_213]
+        .into_iter()
+        .for_each(run::<streams::Deed>);
 }
 
 /// See `journal/bugs/queues-6-a-dropped-read-passes-for-an-acknowledgement.md`.
@@ -204,11 +206,16 @@ fn an_entry_comes_once_if_a_third_cell_keeps_its_group() {
     run::<streams::Deed>(11_342);
 }
 
-/// What is left of that bug.
+/// The same.
 #[test]
-#[should_panic(expected = "nobody has acknowledged 8")]
 fn an_entry_that_a_new_group_has_delivered_stays_pending_though_the_old_one_had_finished_it() {
     run::<streams::Deed>(26_085);
+}
+
+/// The same.
+#[test]
+fn a_replayed_entry_stays_pending_whatever_becomes_of_its_rewind() {
+    [24_877, 31_818, 38_087].into_iter().for_each(run::<streams::Deed>);
 }
 
 #[test]
