@@ -1,6 +1,6 @@
 # A fast clock that is set right while the machine is off leaves the cell behind
 
-**A limit, with a notice. Found** by testing values. 0.3.0 has it too.
+**Mended for a ship that runs on until it links. Found** by testing values. 0.3.0 has it too.
 
 **How it shows.** A ship's clock is 20 s fast while it is linked. The machine is off for 25 s, and starts in the dark with a right clock. The cell still
 takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.
@@ -35,13 +35,28 @@ as expired until its turn comes, and a short life is over before that. And a new
 | Believe the clock after a reboot. | The key lasts its time. | With a clock that is still fast, a counter of 5 with 13 s to live gives 1 to `INCR`. `clocks::a_dark_ship_whose_clock_is_still_fast_…` now guards that. |
 | Once the lag is known, lengthen the life by it, in a write that runs at the old time. [The prototype](../alternatives/lengthening-guessed-lives.patch) is in the test, and is told which key. | The key lasts its time, and no longer. | If the write reaches the depot before the ship has the time, as by a neighbour or a courier, the depot shows nil and gives the name to `SET NX`. The mend comes too late. |
 
-So the second holds only on a direct link. To build it, a ship must keep the keys whose lives it has set by a duration, and withhold sync and its own new time until they are mended.
+So the second holds only on a direct link.
 
 **The notice.** `MESH STATUS` has `time_source`, which is `guessed` from a reboot until core cells have agreed on the time, and then `time_guess_lag_ms`, which says how far off the guess was.
 
-**Test.** The mesh's `clocks::a_time_that_is_guessed_after_a_reboot_says_so_and_shows_its_error_once_a_link_tells_it` shows the notice.
-**Expected to fail:** `clocks::a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right`.
+## The mend
 
-**A second model's verdict.** A ship that links could be mended, so [that part is open](../weakened-promises.md#limits-that-were-doubted).
+It needs no format and no walk. While the time is guessed, the replica notes in memory each key whose deadline was counted from the clock, with that reading (`replica/src/durations.rs`). `RENAME` and `COPY` pass the note on.
+When core cells tell a later time, the mesh gives each such key a new life, by the old clock, unless its deadline has changed since (`mesh/src/guessed_lives.rs`). This also mends the likelier case of a machine with no battery, whose time stands still while it is off.
 
-**[Judged again](../what-merges-define.md).** A fix exists for a ship that runs on until it links, so that part stays an open bug.
+| until that is done, for 10 s at most | otherwise |
+| --- | --- |
+| The cell keeps to its guess. | Its own clients get nil for the keys whose turn has not come. |
+| No link starts to sync. | A new life would cover the depot's concurrent writes, which are to outlive the deadline. |
+
+A guess that was ahead shortens nothing: that could only lose a write.
+
+**A wrong guess:** that holding sync back would keep a depot from ever showing such a key as expired. A link replays history in order, so the old life crosses before the new. The depot gives nil in between, as it does when any
+backlog has an `EXPIRE` that has run out and then its renewal. Forcing a sweep would end that, and tear transactions.
+
+**Tests.** In the mesh's `clocks::`: `a_key_lasts_its_time_though_…`, `that_ship_takes_no_such_key_…`, `a_lengthened_life_takes_no_write_…` and `only_the_deadlines_that_were_counted_…`. On real cells, `clocks::keys_last_their_time_…`.
+
+**Cost.** While the time is guessed, a lock for each such write, and up to 16 MiB.
+
+**Still open.** The notes end with the process (`it_does_so_though_the_ship_restarts_before_it_links` is expected to fail), and at their bound of about 100,000 live keys. Saving them would mend a restart of the cell, at a second row for each such write.
+It would not mend another reboot, since the lag of the earlier guess is then never learned. A ship that goes only by courier or neighbours [cannot know it either](../what-merges-define.md).

@@ -103,6 +103,14 @@ pub trait Key {
     /// The clock that deadlines are set and judged by, in milliseconds since 1970.
     fn clock_ms(&self) -> u64;
 
+    /// Says that the command has counted this deadline from that clock, so that it is as wrong as the clock is.
+    fn note_counted(&mut self, _deadline_ms: u64) {}
+
+    /// The last deadline that was noted so, while the cell is unsure of its clock.
+    fn counted_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether the cell may store what that protocol has brought.
     fn allows(&self, protocol: u8) -> bool;
 

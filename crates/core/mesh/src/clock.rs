@@ -11,9 +11,11 @@ use cellmesh_crdt::{CellId, Now, Tier, probe};
 use itertools::Itertools;
 use serde::Serialize;
 
+use crate::guessed_lives::GuessedLives;
 use crate::kept_time::KeptTime;
 use crate::local::Local;
 use crate::message::Message;
+use crate::peers::Peer;
 pub(crate) use crate::wire::parts::Reading;
 
 /// A clock that is off by less is trusted. An answer that took longer is asked for again, so it errs by half at most.
@@ -50,6 +52,7 @@ pub(crate) struct Clocks {
     kept: Option<KeptTime>,
     /// How far the last guess was behind the time that was then agreed on.
     pub guess_lag_ms: Option<i64>,
+    lives: GuessedLives,
 }
 
 pub(crate) fn origin(unix_ms: u64, uptime: Duration) -> Origin {
@@ -82,6 +85,18 @@ impl Clocks {
 
     pub fn source(&self) -> TimeSource {
         if self.kept.is_some_and(|kept| kept.is_exact) { TimeSource::Agreed } else { TimeSource::Guessed }
+    }
+
+    /// Whether this link must not start to sync yet, since it may bring a time that lengthens this cell's lives.
+    pub fn holds_back(&self, peer: &Peer, local: &Local) -> bool {
+        peer.synced.is_empty()
+            && match self.lives {
+                GuessedLives::Noting => {
+                    peer.tier == Tier::Core && !peer.has_told_time && !local.replica.durations.is_empty()
+                }
+                GuessedLives::Holding { .. } => true,
+                GuessedLives::Finishing { .. } | GuessedLives::Done => false,
+            }
     }
 
     pub fn forget(&mut self, cell: &CellId) {
@@ -151,6 +166,9 @@ impl Clocks {
     pub fn correct(&mut self, local: &mut Local) {
         let own = self.own;
         let agreed = self.agreed_clock(own, local).map(|agreed| if is_near(agreed, own) { own } else { agreed });
+        let known = agreed.or(self.kept.filter(|kept| kept.is_exact).map(|kept| kept.floor));
+        let is_held = self.lives.advance(known, local);
+        let agreed = agreed.filter(|_| !is_held);
         if let Some(agreed) = agreed {
             if self.source() == TimeSource::Guessed {
                 self.guess_lag_ms = Some(agreed.saturating_sub(self.corrected.unwrap_or(own)));

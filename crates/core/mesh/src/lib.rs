@@ -19,6 +19,7 @@ mod detours;
 mod fills;
 mod fleet;
 mod gossip;
+mod guessed_lives;
 mod handover;
 mod homecoming;
 mod inquiry;

@@ -46,6 +46,7 @@ mod value;
 
 pub use blocking::{Blocking, Look, Undoing};
 pub use command::{Command, KeyNames, Setting};
+pub use commands::lifetimes::postpone_deadline;
 pub use copy::KeyCopy;
 pub use erasure::{ERASURE_UNIT, pledge_some, sweep_some};
 pub use events::events;

@@ -279,6 +279,14 @@ impl<K: Under> Key for Screened<K> {
         self.under.key().take_room(count, bytes);
     }
 
+    fn note_counted(&mut self, deadline_ms: u64) {
+        self.under.key().note_counted(deadline_ms);
+    }
+
+    fn counted_ms(&self) -> Option<u64> {
+        self.under.get().counted_ms()
+    }
+
     fn set_deleting(&mut self, is_deleting: bool) {
         self.under.key().set_deleting(is_deleting);
     }

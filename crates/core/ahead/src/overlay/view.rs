@@ -250,6 +250,14 @@ impl Key for View<'_> {
         self.under.take_room(count, bytes);
     }
 
+    fn note_counted(&mut self, deadline_ms: u64) {
+        self.under.note_counted(deadline_ms);
+    }
+
+    fn counted_ms(&self) -> Option<u64> {
+        self.under.counted_ms()
+    }
+
     fn set_deleting(&mut self, is_deleting: bool) {
         self.under.set_deleting(is_deleting);
     }

@@ -97,8 +97,8 @@ fn a_restart_in_the_dark_keeps_the_time() {
     }
 }
 
-/// The cell reads the same clock and note as one that is still 20 s fast and was off for 5 s.
 /// The ship's clock was 20 s fast, and has been set right while its machine was off. It is still dark.
+/// It reads the same clock and note as one that is still 20 s fast and was off for 5 s.
 fn with_a_clock_set_right() -> World {
     let mut world = World::new(1, 1, &[field("ship", &["*"])]);
     (world.cell("ship").keeps_running, world.cell("ship").clock_error_ms) = (false, 20_000);
@@ -119,14 +119,12 @@ fn run(world: &mut World, cell: &str, line: &str) -> String {
     let (args, now) = (Vec::from_iter(line.split(' ').map(str::as_bytes)), world.clock(cell));
     let (now, command) = (now.corrected(world.view(cell).clock_origin_ms), Command::find(args[0]).unwrap());
     let (access, replica) = (if command.is_write { Access::Write } else { Access::Read }, &world.cell(cell).replica);
-    let reply = replica.execute(&args[1..2], access, now, |keys, _| command.run(&args, keys)).unwrap().value;
+    let reply = replica.execute(&command.keys(&args), access, now, |keys, _| command.run(&args, keys)).unwrap().value;
     replica.settle().unwrap();
     show(&reply)
 }
 
-/// A known bug: see `journal/bugs/values-8-fast-clock-set-right-loses-a-write.md`.
 #[test]
-#[should_panic(expected = "it has expired early")]
 fn a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right() {
     let mut world = with_a_clock_set_right();
     assert_eq!([run(&mut world, "ship", "SET k v EX 18"), run(&mut world, "ship", "SET lasting v")], ["OK"; 2]);
@@ -134,6 +132,94 @@ fn a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right() {
     world.run_for(Duration::from_secs(15));
     assert_eq!(run(&mut world, "c0", "GET lasting"), "v");
     assert_eq!(run(&mut world, "c0", "GET k"), "v", "it has expired early");
+    world.run_for(Duration::from_secs(4));
+    assert_eq!([run(&mut world, "c0", "EXISTS k"), run(&mut world, "ship", "EXISTS k")], ["0"; 2]);
+}
+
+/// A known bug: see `journal/bugs/values-8-fast-clock-set-right-loses-a-write.md`.
+#[test]
+#[should_panic(expected = "it has expired early")]
+fn it_does_so_though_the_ship_restarts_before_it_links() {
+    let mut world = with_a_clock_set_right();
+    assert_eq!(run(&mut world, "ship", "SET k v EX 18"), "OK");
+    world.cell("ship").keeps_running = true;
+    world.restart("ship");
+    world.dark.clear();
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(run(&mut world, "c0", "GET k"), "v", "it has expired early");
+}
+
+/// There are more keys than one poll lengthens, and the ship's clients go on meanwhile.
+#[test]
+fn that_ship_takes_no_such_key_for_expired_while_it_links() {
+    let mut world = with_a_clock_set_right();
+    let mut keys = Vec::from_iter((0..2000).map(|number| format!("k{number}")));
+    keys.iter().for_each(|key| assert_eq!(run(&mut world, "ship", &format!("SET {key} v EX 18")), "OK"));
+    world.dark.clear();
+    for tick in 0..120 {
+        keys.push(format!("later{tick}"));
+        assert_eq!(run(&mut world, "ship", &format!("SET later{tick} v EX 18")), "OK");
+        world.tick();
+        for key in keys.iter().rev().step_by(53) {
+            assert_eq!(run(&mut world, "ship", &format!("GET {key}")), "v", "{key} at tick {tick}");
+        }
+    }
+    world.run_for(Duration::from_secs(3));
+    keys.iter().for_each(|key| assert_eq!(run(&mut world, "c0", &format!("GET {key}")), "v", "{key}"));
+}
+
+#[test]
+fn a_lengthened_life_takes_no_write_that_the_depot_made_meanwhile() {
+    let mut world = with_a_clock_set_right();
+    let keys = Vec::from_iter((0..4000).map(|number| format!("k{number}")));
+    for key in &keys {
+        run(&mut world, "ship", &format!("SADD {key} ship"));
+        assert_eq!(run(&mut world, "ship", &format!("EXPIRE {key} 18")), "1");
+    }
+    keys.iter().step_by(100).for_each(|key| assert_eq!(run(&mut world, "c0", &format!("SADD {key} depot")), "1"));
+    world.dark.clear();
+    for count in ["2", "1"] {
+        world.run_for(Duration::from_secs(12));
+        keys.iter().step_by(100).for_each(|key| assert_eq!(run(&mut world, "c0", &format!("SCARD {key}")), count));
+    }
+}
+
+#[test]
+fn only_the_deadlines_that_were_counted_from_the_guess_are_moved() {
+    let mut world = with_a_clock_set_right();
+    let (date_ms, in_a_minute_ms) = (world.true_ms() + 100_000, world.true_ms() + 60_000);
+    let lines = [
+        "SETEX setex 60 v",
+        "SET expire v",
+        "EXPIRE expire 60",
+        "EXPIRE expire 600 NX",
+        "INCR counter",
+        "PEXPIRE counter 60000",
+        "INCR counter",
+        "SET old v EX 60",
+        "RENAME old renamed",
+        "SET kept v EX 60",
+        "SET kept w KEEPTTL",
+        "SET dated v EX 60",
+        &format!("PEXPIREAT dated {date_ms}"),
+        "SET endless v EX 60",
+        "PERSIST endless",
+        "SET deleted v EX 60",
+        "DEL deleted",
+        "SET ended v EX 1",
+    ];
+    lines.into_iter().for_each(|line| assert!(!run(&mut world, "ship", line).contains("ERR"), "{line}"));
+    world.run_for(Duration::from_secs(2));
+    world.dark.clear();
+    world.run_for(Duration::from_secs(15));
+    for cell in ["ship", "c0"] {
+        let mut end_of = |key| run(&mut world, cell, &format!("PEXPIRETIME {key}"));
+        for key in ["setex", "expire", "counter", "renamed", "kept"] {
+            assert!(end_of(key).parse::<u64>().unwrap().abs_diff(in_a_minute_ms) < 200, "{key} at {cell}");
+        }
+        assert_eq!(["dated", "endless", "deleted", "ended"].map(end_of), [&date_ms.to_string(), "-1", "-2", "-2"]);
+        assert_eq!(run(&mut world, cell, "GET counter"), "2");
+    }
 }
 
 /// What believing the clock after a reboot would cost.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cellmesh_crdt::{Blob, Key};
 
+use super::lifetimes::Deadline;
 use crate::entry::Entry;
 use crate::expiry::{self, End};
 use crate::kind::Kind;
@@ -16,6 +17,8 @@ pub(super) struct Contents {
     /// Each member with its payload.
     pub members: Vec<(Blob, Blob)>,
     pub deadline_ms: Option<u64>,
+    /// Whether that was counted from a clock that the cell is unsure of.
+    pub is_counted: bool,
     /// One for each member, unless they all end whole at the deadline.
     pub ends: Vec<End>,
     /// Those of a list's elements that have any.
@@ -24,7 +27,7 @@ pub(super) struct Contents {
 
 impl Contents {
     pub fn endless(kind: Kind, members: Vec<(Blob, Blob)>) -> Self {
-        Self { kind, members, deadline_ms: None, ends: Vec::new(), precedents: BTreeMap::new() }
+        Self { kind, members, deadline_ms: None, is_counted: false, ends: Vec::new(), precedents: BTreeMap::new() }
     }
 
     pub fn read(entry: &mut Entry) -> Option<Self> {
@@ -41,7 +44,15 @@ impl Contents {
             ends.clear();
         }
         let precedents = (kind == Kind::List).then(|| entry.members(kind, |unit, _| precedents::for_copy(unit)));
-        Some(Self { kind, members, deadline_ms, ends, precedents: precedents.into_iter().flatten().collect() })
+        let is_counted = deadline_ms.is_some() && entry.counted_ms() == deadline_ms;
+        Some(Self {
+            kind,
+            members,
+            deadline_ms,
+            is_counted,
+            ends,
+            precedents: precedents.into_iter().flatten().collect(),
+        })
     }
 
     /// Whether some value will change at a deadline. No assignment does that.
@@ -55,10 +66,10 @@ impl Contents {
             return false;
         }
         entry.delete();
-        let Self { kind, members, deadline_ms, ends, precedents } = self;
+        let Self { kind, members, deadline_ms, is_counted, ends, precedents } = self;
         if ends.is_empty() {
             put(entry, kind, members, &precedents);
-            deadline_ms.inspect(|_| entry.set_deadline(deadline_ms));
+            deadline_ms.inspect(|at_ms| Deadline { at_ms: *at_ms, is_counted }.give_to(entry, None));
         } else {
             for (end_ms, members) in by_end(ends.iter().map(|end| end.last_ms).zip(members)) {
                 entry.write_until(end_ms, |entry| put(entry, kind, members, &precedents));

@@ -5,6 +5,7 @@ use cellmesh_crdt::Key;
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::Command;
 use crate::entry::Entry;
+use crate::expiry::Origin;
 use crate::failure::{Failure, Outcome};
 use crate::payload::Buffer;
 
@@ -27,20 +28,46 @@ const SECOND_MS: i64 = 1000;
 pub(super) enum Life {
     Kept,
     Endless,
-    Until(u64),
+    Until(Deadline),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Deadline {
+    pub at_ms: u64,
+    /// Whether the client gave a duration, and not a date.
+    pub is_counted: bool,
+}
+
+impl Deadline {
+    /// Only `SET … EX` has an origin.
+    pub(super) fn give_to(self, entry: &mut Entry, origin: Option<Origin>) {
+        entry.set_deadline_after(origin, Some(self.at_ms));
+        if self.is_counted {
+            entry.note_counted(self.at_ms);
+        }
+    }
+}
+
+/// Moves the key's deadline, if it is still the one that was counted from a clock that was behind.
+pub fn postpone_deadline(key: &mut dyn Key, counted_ms: u64, true_ms: u64) {
+    Entry::despite_loss(key, |entry| {
+        if entry.exists() && entry.deadline_ms() == Some(counted_ms) && entry.check_deadline(true_ms).is_ok() {
+            entry.set_deadline(Some(true_ms));
+        }
+    });
 }
 
 impl Life {
     /// Whether a key that keeps its value can be given it.
     pub(super) fn check(self, entry: &mut Entry) -> Outcome<()> {
-        if let Self::Until(deadline_ms) = self { entry.check_deadline(deadline_ms) } else { Ok(()) }
+        if let Self::Until(deadline) = self { entry.check_deadline(deadline.at_ms) } else { Ok(()) }
     }
 
     pub(super) fn give_to(self, entry: &mut Entry) {
         match self {
             Self::Kept => {}
             Self::Endless => entry.set_deadline(None),
-            Self::Until(deadline_ms) => entry.set_deadline(Some(deadline_ms)),
+            Self::Until(deadline) => deadline.give_to(entry, None),
         }
     }
 
@@ -50,7 +77,7 @@ impl Life {
             b"keepttl" => Ok(Self::Kept),
             b"persist" => Ok(Self::Endless),
             _ if integer(time)? <= 0 => Err(invalid_time(command)),
-            _ => deadline_ms(entry, option, time, command).map(|deadline| Self::Until(deadline.unsigned_abs())),
+            _ => deadline(entry, option, time, command).map(Self::Until),
         }
     }
 }
@@ -74,11 +101,12 @@ pub(super) fn read_option<'a>(
 }
 
 /// `option` says how the time is counted: `ex`, `px`, `exat` or `pxat`.
-fn deadline_ms(entry: &Entry, option: &[u8], time: &[u8], command: &str) -> Outcome<i64> {
+fn deadline(entry: &Entry, option: &[u8], time: &[u8], command: &str) -> Outcome<Deadline> {
     let unit_ms = if option.starts_with(b"e") { SECOND_MS } else { 1 };
-    let origin_ms = if option.ends_with(b"at") { 0 } else { entry.clock_ms() };
+    let is_counted = !option.ends_with(b"at");
+    let origin_ms = if is_counted { entry.clock_ms() } else { 0 };
     let deadline_ms = integer(time)?.checked_mul(unit_ms).and_then(|time_ms| time_ms.checked_add_unsigned(origin_ms));
-    deadline_ms.ok_or_else(|| invalid_time(command))
+    Ok(Deadline { at_ms: u64::try_from(deadline_ms.ok_or_else(|| invalid_time(command))?).unwrap_or(0), is_counted })
 }
 
 fn invalid_time(command: &str) -> Failure {
@@ -102,7 +130,7 @@ fn expire(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outcom
     if if_later && if_sooner {
         return Err(Failure::new("ERR GT and LT options at the same time are not compatible"));
     }
-    let new_ms = u64::try_from(deadline_ms(entry, option, args[0], command)?).unwrap_or(0);
+    let new @ Deadline { at_ms: new_ms, .. } = deadline(entry, option, args[0], command)?;
     let is_allowed = entry.exists()
         && match (args.len() > 1).then(|| entry.deadline_ms()).flatten() {
             None => !if_any && !if_later,
@@ -110,7 +138,7 @@ fn expire(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outcom
         };
     if is_allowed {
         entry.check_deadline(new_ms)?;
-        entry.set_deadline(Some(new_ms));
+        new.give_to(entry, None);
     }
     Ok(is_allowed.into())
 }

@@ -6,7 +6,7 @@ mod counters;
 mod graphs;
 mod hashes;
 mod keys;
-mod lifetimes;
+pub(crate) mod lifetimes;
 mod lists;
 mod members;
 mod paths;

@@ -52,7 +52,7 @@ fn get(entry: &mut Entry) -> Outcome<Option<Blob>> {
 
 fn replace(entry: &mut Entry, text: &[u8], life: Life) {
     // That is a removal, which ends no seal.
-    if entry.is_veiled() && matches!(life, Life::Until(deadline_ms) if deadline_ms <= entry.clock_ms()) {
+    if entry.is_veiled() && matches!(life, Life::Until(deadline) if deadline.at_ms <= entry.clock_ms()) {
         entry.delete();
         return;
     }
@@ -63,8 +63,8 @@ fn replace(entry: &mut Entry, text: &[u8], life: Life) {
     let origin = matches!(life, Life::Until(_)).then(|| entry.origin());
     entry.make_way_for(Kind::String, life == Life::Kept);
     value::assign(entry, STRING_UNIT, text.into());
-    if let Life::Until(deadline_ms) = life {
-        entry.set_deadline_after(origin, Some(deadline_ms));
+    if let Life::Until(deadline) = life {
+        deadline.give_to(entry, origin);
     }
 }
 

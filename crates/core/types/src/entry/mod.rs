@@ -547,6 +547,14 @@ impl Key for Entry<'_> {
         self.key.under.take_room(count, bytes);
     }
 
+    fn note_counted(&mut self, deadline_ms: u64) {
+        self.key.under.note_counted(deadline_ms);
+    }
+
+    fn counted_ms(&self) -> Option<u64> {
+        self.key.under.counted_ms()
+    }
+
     fn set_deleting(&mut self, is_deleting: bool) {
         self.key.under.set_deleting(is_deleting);
     }

@@ -177,6 +177,14 @@ impl Key for Recorder<'_> {
         self.key.take_room(count, bytes);
     }
 
+    fn note_counted(&mut self, deadline_ms: u64) {
+        self.key.note_counted(deadline_ms);
+    }
+
+    fn counted_ms(&self) -> Option<u64> {
+        self.key.counted_ms()
+    }
+
     fn set_deleting(&mut self, is_deleting: bool) {
         self.key.set_deleting(is_deleting);
     }
