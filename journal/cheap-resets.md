@@ -32,8 +32,13 @@ The plan was one stub for each actor, and no list. That keeps what a void needs,
 | **One stub with the last eight resets, and an own stub for each actor once that is full** | Chosen. Up to eight resetters, nothing changes. |
 
 A reset that is off the list counts as seen by a dark assignment whose own list is full, since eight others have followed it and so it is no mistaken deletion. At first any assignment did, though a shorter list is complete.
-That is still a guess in one case: a faulty script ran at over eight cells, and the dark cell had seen eight others' resets. `resets::an_undelete_keeps_it_too_…` is expected to fail. It takes `--force`, or a holder that goes dark during the run.
-Eight dots cannot say which of any number of resets a ship had seen, so an exact answer needs the long list that this entry removed. Noting the backup's list in the estate would only move the case to eight resets since the backup.
+That was a guess whenever a faulty script had run at over eight cells, and the number had ever had eight resetters, as a busy one has. It takes `--force`, or a holder that goes dark during the run.
+So an estate now notes the resets that its backup had seen, as a legacy with no increments, which needs no new form. A list that reaches back to one of those has left off no later reset, so nothing is guessed.
+`an_undelete_keeps_what_a_dark_assignment_had_not_seen_…` failed from eight earlier resetters on, and now passes with 200.
+
+That does not end it. If the ship's list has only resets from after the backup, as after eight restarts in the dark, the guess remains: `resets::an_undelete_keeps_it_too_…` is expected to fail.
+Eight dots cannot say which of any number of resets a ship had seen, so an exact answer needs the long list that this entry removed. On paper, following who took each reset off the list only moves the error,
+since a reset that drops over four notes none of them.
 The first form forgot that a reset was overtaken when its actor reset again, and `undelete` gave 5321 for 5000. So a reset that drops only a few says so in their own stubs.
 
 A list of release 0.7.0 shrinks by 32 with each reset. All at once, a hundred concurrent resets would each write hundreds of own stubs.

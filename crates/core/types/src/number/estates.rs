@@ -45,6 +45,18 @@ impl Legacy {
         Self { run, round, from: Point::default(), to, heirs: Vec::new(), is_stable: true }
     }
 
+    /// One with no increments, whose heirs are the resets that the backup had seen. Release 0.7.0 passes over it.
+    fn of_resets(number: &Number) -> Option<Self> {
+        let stubs = number.items().filter(|item| matches!(item.role, Role::Stub | Role::OwnStub));
+        let resets = stubs.flat_map(|stub| stub.witnessed()).collect::<Vector>();
+        let (run, from, to) = (resets.dots().next()?, Point::default(), Point::default());
+        Some(Self { run, round: 0, from, to, heirs: resets.dots().collect(), is_stable: true })
+    }
+
+    fn is_of_resets(&self) -> bool {
+        self.to.sequence == 0
+    }
+
     fn is_left(&self) -> bool {
         self.from.sequence < self.to.sequence
     }
@@ -85,7 +97,9 @@ impl Estate {
             legacies.extend(voids::counted_stretches(run, number).map(legacy));
         }
         legacies.retain(Legacy::is_left);
-        (!legacies.is_empty()).then_some(Self { assigned_ms, since: 0, legacies })
+        legacies.first()?;
+        legacies.extend(Legacy::of_resets(number));
+        Some(Self { assigned_ms, since: 0, legacies })
     }
 
     /// Writes it as a run. The command's earlier writes began at this sequence number.
@@ -97,6 +111,7 @@ impl Estate {
         // An erased unit gets its cuts and its stub only with its next change.
         key.remove(unit_name, &name);
         let (closings, unit) = (key.closings(), key.unit(unit_name).unwrap_or(&no_unit));
+        let resets = self.legacies.pop_if(|legacy| legacy.is_of_resets());
         self.leave_out_stored(&Number::read(unit, place, &closings));
         if self.legacies.is_empty() {
             return;
@@ -114,6 +129,7 @@ impl Estate {
                 legacy.heirs.push(closing.dot);
             }
         }
+        self.legacies.extend(resets);
         self.since = since;
         let run = Run::payload(round, Dot::pending(actor), &self.worth().unwrap_or_default());
         key.put(unit_name, &name, 0, Blob::new(&payload::join(&[&run, &payload::encode(&self)])));
@@ -152,7 +168,8 @@ impl Estate {
 
     fn lose_to(&mut self, rivals: &[Dot], heir: Dot, number: &Number) {
         if !rivals.is_empty() {
-            let (seen, points) = (seen_by(rivals, heir, number), points(number));
+            let resets = self.legacies.iter().filter(|legacy| legacy.is_of_resets()).flat_map(|it| &it.heirs);
+            let (seen, points) = (seen_by(rivals, heir, &resets.copied().collect(), number), points(number));
             for legacy in &mut self.legacies {
                 let is_stable = legacy.is_stable;
                 legacy.lose(|dot| is_stable || seen.has(dot), &points);
@@ -213,13 +230,15 @@ fn rivals(number: &Number) -> Vec<Dot> {
 /// The last of each actor's writes to the number that the rivals had seen. A stub that knows of the heir is later than they are.
 ///
 /// An [overtaken](super::stubs) reset counts as theirs if their own lists are full, since no stub then tells whether they had seen it.
-fn seen_by(rivals: &[Dot], heir: Dot, number: &Number) -> Vector {
+/// But a list that reaches back to the backup's resets has left off only earlier ones.
+fn seen_by(rivals: &[Dot], heir: Dot, backup: &Vector, number: &Number) -> Vector {
     let is_of_revival = is_of_revival(number);
     let stubs = number.items().filter(|item| item.role == Role::Stub && !is_of_revival(item.version.dot));
     let stubs = stubs.map(|stub| stub.witnessed().collect::<Vector>());
     let stubs = Vec::from_iter(stubs.filter(|stub| !stub.has(heir) && rivals.iter().any(|rival| stub.has(*rival))));
     let overtaken = super::stubs::overtaken(number.unit, &number.place);
-    let is_unknown = stubs.iter().any(super::stubs::is_full) || rivals.iter().any(|rival| overtaken.has(*rival));
+    let has_gap = |stub: &Vector| super::stubs::is_full(stub) && !stub.dots().any(|reset| backup.has(reset));
+    let is_unknown = stubs.iter().any(has_gap) || rivals.iter().any(|rival| overtaken.has(*rival));
     let assumed = is_unknown.then_some(&overtaken);
     let seen = stubs.iter().chain(assumed).fold(Vector::from_iter(rivals.iter().copied()), |seen, it| seen.join(it));
     let cuts = points(number).into_iter().filter(|(reset, _)| seen.has(*reset));

@@ -157,8 +157,8 @@ fn an_undelete_takes_just_what_a_dark_assignment_had_seen_however_many_have_rese
 }
 
 /// What a counter shows that so many cells had reset before, once a faulty script has deleted it at twelve, one after another.
-/// A dark ship has set it to 5000, and has not seen an increment of 300.
-fn after_twelve_deletions(resets_before: u64) -> String {
+/// A dark ship has reset it in so many runs, has set it to 5000, and has not seen an increment of 300.
+fn after_twelve_deletions(resets_before: u64, resets_in_the_dark: u64) -> String {
     let [mut depot, mut ship, mut other] = cells();
     reset_in_turn(&mut other, TYPES[0], resets_before);
     run(&mut other, "INCRBY k #", 20);
@@ -167,6 +167,7 @@ fn after_twelve_deletions(resets_before: u64) -> String {
     depot.hear(&other);
     let page = pages(&mut backup_of(&depot)).remove(0);
     ship.clock_ms += 10_000;
+    reset_in_turn(&mut ship, TYPES[0], resets_in_the_dark);
     run(&mut ship, "SET k #", 5000);
     for _ in 0..12 {
         depot.actor = Actor(depot.actor.0 + 1000);
@@ -179,16 +180,16 @@ fn after_twelve_deletions(resets_before: u64) -> String {
 
 #[test]
 fn an_undelete_keeps_what_a_dark_assignment_had_not_seen_however_many_cells_made_the_mistake() {
-    for resets_before in [0, 1, 7] {
-        assert_eq!(after_twelve_deletions(resets_before), "5300", "{resets_before}");
+    for (before, dark) in iproduct!([0, 1, 7, 8, 9, 20, 200], [0, 1, 7]) {
+        assert_eq!(after_twelve_deletions(before, dark), "5300", "{before} {dark}");
     }
 }
 
 /// A known bug: see "Stubs" in `journal/cheap-resets.md`.
 #[test]
 #[should_panic(expected = "an increment is missing")]
-fn an_undelete_keeps_it_too_though_many_cells_had_reset_the_number_before() {
-    assert_eq!(after_twelve_deletions(20), "5300", "an increment is missing");
+fn an_undelete_keeps_it_too_though_many_runs_have_reset_the_number_in_the_dark() {
+    assert_eq!(after_twelve_deletions(0, 20), "5300", "an increment is missing");
 }
 
 #[derive(Clone, Debug)]
