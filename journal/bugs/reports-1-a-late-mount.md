@@ -31,12 +31,20 @@ so the cell goes on only to files that are all older than its start. In doubt it
 - A late mount leaves a store beneath it, which has no map if the cell was dark. When the volume was later unmounted, that passed for the cell's own older data. The cell started again on it and served nothing.
   It now stays if the other folder was never filled and has no write that it lacks.
 
-**Left.** While it refills, the cell forwards as any empty disk does, so its clients miss the handover's writes until then. Refusing instead would shut a ship for a whole refill over its link.
-Marked: `displaced::a_cell_that_is_still_refilling_shows_its_handovers_writes_or_refuses`.
-After a lazy unmount, messages name the opened folder as `/`, which is all that the kernel tells.
+**While it refills,** the cell forwards as any empty disk does, and its clients missed the handover's writes. Refusing the ranges would shut a ship for a whole refill over its link. But the file names its keys, so a start lists their positions, at 8 bytes each,
+and sessions refuse just those until the range is served. A listing, a query or a script's undeclared key still goes by the homes, as at any other cell. So does a key whose removal the file no longer names.
+
+**A kill** used to leave no handover at all, however long the cell had been displaced. The cell now renews one after each look that finds new writes, with a fifth of its time at most. That left the writes since the last.
+
+| way | outcome |
+| --- | --- |
+| **A trace in the new folder names the old one, and the next start reads the rest from there** | Built. It mends a folder that was renamed or relinked (`and_the_next_start_fetches_its_last_ones`). It fails for a mount, since no path leads beneath one and the descriptor died with the process. The start then logs an error. |
+| Each reply waits for the handover | Not built. A handover is written whole and takes seconds behind a backlog, so a dark ship's writes would time out. Writes from before the mount would still be hidden by a kill in its first second. |
+
+No fix covers that first second: the new folder then has the bytes of a disk that was swapped while the cell was off. The core lists the old one as lost. Marked: `displaced::also_from_a_folder_that_is_out_of_reach`.
+
+**Left.** After a lazy unmount, messages name the opened folder as `/`, which is all that the kernel tells.
 Writes to a range that was released while the ship was dark stay in the handover, since the new disk never takes that range. `handovers_waiting` shows it, and `MESH HOLD` delivers them.
-A kill used to leave no handover at all, however long the cell had been displaced. The cell now renews one after each look that finds new writes, with a fifth of its time at most.
-The writes since the last stay in the old folder, and the core lists that disk as lost (marked: `displaced::and_its_last_ones`). To close that, each reply would have to wait for a look at the path and for a second folder's sync.
 A handover has the receipts of tokens but not their saved replies, so a repeat gets `UNCERTAIN`, as after a new disk.
 
 Tests: `cells/displaced.rs`.

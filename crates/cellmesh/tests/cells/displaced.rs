@@ -147,8 +147,18 @@ async fn the_data_of_another_cell_is_left_alone_and_a_stop_says_where_unsent_wri
     Ok(())
 }
 
-/// The dark ship gets an empty folder, adds 10 and is killed. Returns what the depot has once both are linked again.
-async fn sum_after_a_kill(awaits_handover: bool) -> Result<String> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kill {
+    /// The old folder is then out of reach, too.
+    AfterHandover,
+    BeforeHandover,
+    /// The same, and no path leads to the old folder any more.
+    BeneathMount,
+}
+
+/// The dark ship gets an empty folder, adds 10 and is killed. Returns its sum and its log once it is linked again.
+async fn sum_after_a_kill(kill: Kill) -> Result<(String, String)> {
+    let awaits_handover = kill == Kill::AfterHandover;
     let cluster = start(1, 1).await?;
     cluster.relay.isolate(SHIP, Cut::Reset);
     run_when_ready(&cluster, SHIP, "INCRBY crates 1").await?;
@@ -171,24 +181,37 @@ async fn sum_after_a_kill(awaits_handover: bool) -> Result<String> {
         // The kill came before the next one.
         first.iter().try_for_each(|(file, bytes)| fs::write(data.join(file), bytes))?;
     }
+    if kill != Kill::BeforeHandover {
+        fs::rename(cluster.folder("aside"), cluster.folder("hidden"))?;
+    }
     cluster.serve(SHIP).await?;
     cluster.relay.heal();
     wait_for_status(&cluster, "handovers_waiting", 0.into()).await?;
     cluster.wait_until_caught_up().await?;
-    run_when_ready(&cluster, SHIP, "GET crates").await
+    let sum = run_when_ready(&cluster, SHIP, "GET crates").await?;
+    cluster.wait_for_reply("core-1", "GET crates", &sum).await?;
+    Ok((sum, cluster.log(SHIP)?))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_displaced_cell_that_is_killed_has_handed_over_its_earlier_writes() -> Result<()> {
-    assert_eq!(sum_after_a_kill(true).await?, "11");
+    assert_eq!(sum_after_a_kill(Kill::AfterHandover).await?.0, "11");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_the_next_start_fetches_its_last_ones() -> Result<()> {
+    assert_eq!(sum_after_a_kill(Kill::BeforeHandover).await?.0, "11");
     Ok(())
 }
 
 /// A known bug: see `journal/bugs/reports-1-a-late-mount.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the last write is hidden")]
-async fn and_its_last_ones() {
-    assert_eq!(sum_after_a_kill(false).await.unwrap(), "11", "the last write is hidden");
+async fn also_from_a_folder_that_is_out_of_reach() {
+    let (sum, log) = sum_after_a_kill(Kill::BeneathMount).await.unwrap();
+    assert!(log.contains("lies beneath a mount"), "the start has not said so");
+    assert_eq!(sum, "11", "the last write is hidden");
 }
 
 /// Gives the dark ship an empty folder in place of its own, and starts it on that.
@@ -208,7 +231,7 @@ async fn a_refilled_cell_serves_nothing_before_it_has_merged_its_handover() -> R
     run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
     swap_for_an_empty_folder(&cluster).await?;
     cluster.relay.heal();
-    // Until it serves the key it forwards, and the depot cannot have that write yet.
+    // Until it serves the key it refuses it, since the depot cannot have that write yet.
     let mut connection = cluster.connect(SHIP).await?;
     let deadline = Instant::now() + Duration::from_secs(60);
     while !connection.run("MESH KEYINFO crates").await?.json::<Value>().is_ok_and(|info| info["served"] == true) {
@@ -257,19 +280,28 @@ async fn a_handover_for_a_released_range_waits_and_arrives_once_that_is_held_aga
     wait_for_status(&cluster, "handovers_waiting", 0.into()).await
 }
 
-/// A known bug: an empty disk forwards, and no home has the handover's writes yet.
+/// An empty disk forwards, and no home has the handover's writes yet.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the ship's own write is missing")]
-async fn a_cell_that_is_still_refilling_shows_its_handovers_writes_or_refuses() {
-    let read = async || -> Result<String> {
-        let cluster = start(1, 1).await?;
-        cluster.relay.isolate(SHIP, Cut::Reset);
-        run_when_ready(&cluster, "core-1", &format!("SET {{crates}}photo {}", noise(0, 4 << 20))).await?;
-        run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
-        swap_for_an_empty_folder(&cluster).await?;
-        cluster.relay.shape(SHIP, Shape { bytes_per_second: Some(100e3), ..Shape::default() });
-        cluster.relay.heal();
-        run_when_ready(&cluster, SHIP, "EXISTS crates").await
-    };
-    assert_eq!(read().await.unwrap(), "1", "the ship's own write is missing");
+async fn a_cell_that_is_still_refilling_refuses_the_keys_of_its_handover_and_forwards_the_others() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    run_when_ready(&cluster, "core-1", "MSET {crates}deleted 1 {crates}other 2").await?;
+    cluster.wait_for_reply(SHIP, "GET {crates}other", "2").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_when_ready(&cluster, "core-1", &format!("SET {{crates}}photo {}", noise(0, 4 << 20))).await?;
+    run_when_ready(&cluster, SHIP, "INCRBY crates 10").await?;
+    assert_eq!(cluster.run(SHIP, "DEL {crates}deleted").await?, "1");
+    swap_for_an_empty_folder(&cluster).await?;
+    cluster.relay.shape(SHIP, Shape { bytes_per_second: Some(20e3), ..Shape::default() });
+    cluster.relay.heal();
+    assert_eq!(run_when_ready(&cluster, SHIP, "GET {crates}other").await?, "2");
+    let mut ship = cluster.connect(SHIP).await?;
+    for line in ["EXISTS crates", "INCR crates", "GET {crates}deleted", "WATCH crates", "EVAL return(1) 1 crates"] {
+        let reply = ship.show(line).await?;
+        assert!(reply.contains("BEHIND"), "{line}: {reply}");
+    }
+    cluster.relay.shape(SHIP, Shape::default());
+    assert_eq!(run_when_ready(&cluster, SHIP, "GET crates").await?, "10");
+    assert_eq!(run_when_ready(&cluster, SHIP, "EXISTS {crates}deleted").await?, "0");
+    Ok(())
 }

@@ -68,8 +68,16 @@ impl Surroundings {
         config: Config,
         users: Users,
     ) -> Arc<Service> {
-        let setup =
-            Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, ahead, users, host: self.clone() };
+        let setup = Setup {
+            cell: spec.name.clone(),
+            tier: spec.tier,
+            config,
+            replica,
+            ahead,
+            users,
+            handed_over: Vec::new(),
+            host: self.clone(),
+        };
         Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
     }
 

@@ -38,6 +38,8 @@ pub struct Setup {
     pub ahead: Arc<ReadAhead>,
     /// Who may connect.
     pub users: Users,
+    /// Where the cell has writes from another of its data folders that other cells may lack, in order.
+    pub handed_over: Vec<cellmesh_crdt::Position>,
     /// The rest of the cell.
     pub host: Arc<dyn Host>,
 }

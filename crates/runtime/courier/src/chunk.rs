@@ -100,6 +100,11 @@ impl Chunk {
         self.entries.len()
     }
 
+    /// Where those units and its named removals lie.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.entries.iter().map(|entry| entry.position).chain(self.removals.named.iter().map(|it| it.position))
+    }
+
     /// How many of them lie outside the spans.
     pub fn units_outside(&self, spans: &Spans) -> usize {
         self.entries.iter().filter(|entry| !spans.contains(&Border::before(entry.position))).count()

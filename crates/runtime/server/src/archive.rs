@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Key, Knowledge, Now, Position, RING, Spans, without};
 use cellmesh_disk::{Disk, SPARES, StoreConfig};
 use cellmesh_map::{Map, Stretch};
-use cellmesh_replica::{Access, Config};
+use cellmesh_replica::{Access, Config, Replica};
 use cellmesh_resp::Reply;
 use cellmesh_session::stretch_of_pattern;
 use cellmesh_types::{Command, glob_matches};
@@ -43,6 +43,10 @@ impl Archive {
         let replica = self.disk.replica();
         let is_of_cluster = cellmesh_mesh::saved_map(replica)?.zip(map).is_none_or(|(a, b)| a.cluster() == b.cluster());
         Ok(is_of_cluster && cellmesh_mesh::may_be_data_of(cell, replica)?)
+    }
+
+    pub(crate) fn replica(&self) -> &Replica {
+        self.disk.replica()
     }
 
     pub(crate) fn knowledge(&self) -> Knowledge {

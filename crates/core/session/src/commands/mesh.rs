@@ -192,7 +192,8 @@ fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> 
     {
         Ok(executed) => {
             session.replies.depend_on(executed.lsn);
-            (true, executed.value)
+            // Requests go by the view, which follows the replica.
+            (session.service.executor.view.load().serves(cellmesh_crdt::Position::of(key)), executed.value)
         }
         Err(cellmesh_replica::Refusal::NotServed) => (false, KeyInfo::default()),
         Err(refusal) => return Err(Failure::from(refusal).into()),

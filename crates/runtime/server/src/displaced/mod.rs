@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_crdt::{CellId, Knowledge, RING, Spans, without};
+use cellmesh_crdt::{CellId, Knowledge, Position, RING, Spans, without};
 use cellmesh_durable::{Pinned, named};
 use cellmesh_settings::CellFolder;
 use parking_lot::Mutex;
@@ -34,6 +34,17 @@ const REST_FACTOR: u32 = 4;
 /// A folder's device and inode.
 type Identity = (u64, u64);
 
+/// Why a handover is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// The cell will stop and start again on that folder, if it is sound.
+    Restart,
+    /// The cell runs on.
+    Renewal,
+    /// It has given its last reply.
+    Stop,
+}
+
 pub(crate) struct Displacement {
     folder: CellFolder,
     cell: CellId,
@@ -49,6 +60,7 @@ pub(crate) struct Displacement {
 
 impl Displacement {
     /// Merges the handovers that the data folder has. Those that must wait for a link are merged later.
+    /// It also returns where those have writes.
     pub async fn start(
         folder: &CellFolder,
         cell: &CellId,
@@ -56,7 +68,7 @@ impl Displacement {
         intake: Intake,
         syncer: &Syncer,
         mesh: &MeshHandle,
-    ) -> Result<Arc<Self>> {
+    ) -> Result<(Arc<Self>, Vec<Position>)> {
         let this = Arc::new(Self {
             handovers: Handovers { cell: cell.clone(), key: folder.secret()?, intake: intake.clone() },
             folder: folder.clone(),
@@ -68,12 +80,16 @@ impl Displacement {
             handovers_waiting: 0.into(),
             handed: Mutex::default(),
         });
-        if this.clone().merge_handovers().await? > 0 {
+        let that = this.clone();
+        spawn_blocking(move || that.handovers.follow_traces(&that.folder.data_path())).await??;
+        let (waiting, that) = (this.clone().merge_handovers().await?, this.clone());
+        let positions = spawn_blocking(move || that.handovers.positions(&that.folder.data_path())).await??;
+        if waiting > 0 {
             tokio::spawn(this.clone().merge_later(mesh.clone()));
         } else {
             mesh.withhold(Spans::new());
         }
-        Ok(this)
+        Ok((this, positions))
     }
 
     /// A range is served only after a try that began once it had caught up, or clients would miss their own writes.
@@ -154,7 +170,7 @@ impl Displacement {
             let next = Pinned::open(&self.folder.next_data_path())?;
             ensure!(has_store(&next), "it has no store");
             ensure!(is_unchanged_since(&next, self.started), "its files are newer than this cell's start");
-            self.hand_over_to(&next, true)
+            self.hand_over_to(&next, Occasion::Restart)
         };
         let not_taken = |error: &_| tracing::warn!(cause = format!("{error:#}"), "not starting again on the new data/");
         judge().inspect_err(not_taken).is_ok()
@@ -168,7 +184,7 @@ impl Displacement {
     fn renew_handover(&self) -> Result<()> {
         let state = (self.intake.storage.replica().latest(&RING).0, self.next_identity());
         if self.handed.lock().as_ref() != Some(&state) {
-            self.hand_over()?;
+            self.hand_over_on(Occasion::Renewal)?;
             *self.handed.lock() = Some(state);
         }
         Ok(())
@@ -176,11 +192,15 @@ impl Displacement {
 
     /// Leaves the saved writes that the next start would lack where it will find them. It blocks, and follows the last reply.
     pub fn hand_over(&self) -> Result<()> {
+        self.hand_over_on(Occasion::Stop)
+    }
+
+    fn hand_over_on(&self, occasion: Occasion) -> Result<()> {
         if !self.is_displaced() {
             return Ok(());
         }
         let next = Pinned::open(&self.folder.next_data_path());
-        let handed = next.map_err(anyhow::Error::from).and_then(|next| self.hand_over_to(&next, false));
+        let handed = next.map_err(anyhow::Error::from).and_then(|next| self.hand_over_to(&next, occasion));
         if handed.is_err() && self.confirmed()?.covers_all(&self.intake.storage.replica().latest(&RING).0) {
             return Ok(());
         }
@@ -209,7 +229,8 @@ impl Displacement {
     }
 
     /// A folder that has no sound store will be refilled, so it needs only what no other cell has.
-    fn hand_over_to(&self, next: &Pinned, must_be_sound: bool) -> Result<()> {
+    fn hand_over_to(&self, next: &Pinned, occasion: Occasion) -> Result<()> {
+        let must_be_sound = occasion == Occasion::Restart;
         let (_turn, scratch) = (self.handed.lock(), tempfile::tempdir()?);
         let found = self.folder.is_data_displaced() && has_store(next);
         let archive = match found.then(|| Archive::open(next, scratch.path(), 0)).transpose() {
@@ -225,7 +246,13 @@ impl Displacement {
             }
             None => self.confirmed()?,
         };
+        if occasion != Occasion::Stop && self.folder.is_data_displaced() {
+            Handovers::leave_trace(&self.folder.data_path(), next, theirs.clone())?;
+        }
         self.handovers.write(next, &theirs)?;
+        if occasion == Occasion::Stop {
+            Handovers::remove_trace(next)?;
+        }
         if self.handovers_waiting() == 0 { Ok(()) } else { Handovers::pass_on(&self.folder.data_path(), next) }
     }
 }
