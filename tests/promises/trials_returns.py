@@ -7,6 +7,7 @@ import random
 from collections import Counter
 
 from cluster import mesh
+from pools import Pools
 from resp import BROKEN, Command, Connection, Error, ask, ask_all
 from trial import Trial, served
 from trials_apart import CORE, FIELD, level, own_cluster, start_all
@@ -37,7 +38,7 @@ async def bulk_return(trial: Trial) -> None:
     """In the dark the ship adds 1,000 to every old document, rewrites or deletes some, and makes new ones."""
     rng, saved, unsure, stop = trial.rng, Counter[int](), Counter[int](), asyncio.Event()
     deleted, rewritten = range(0, OLD, 7), range(1, OLD, 7)
-    touched = [number for number in range(OLD) if number not in deleted]
+    touched, pools = [number for number in range(OLD) if number not in deleted], Pools(trial)
 
     def is_whole(number: int, reply: object) -> bool:
         if reply is None:
@@ -51,18 +52,22 @@ async def bulk_return(trial: Trial) -> None:
             await asyncio.sleep(0.05)
             with contextlib.suppress(*BROKEN), contextlib.closing(await Connection.open(cell)) as connection:
                 seen: dict[int, int] = {}
+                opened = trial.age()
                 while not stop.is_set():
                     own, other = rng.choice(mine[: rng.choice((20, len(mine)))]), rng.randrange(OLD + NEW)
                     unsure[own] += 1
                     commands: list[Command] = [("JSON.NUMINCRBY", name(own), "$.n", 1), ("JSON.GET", name(other))]
+                    sent = trial.age()
                     total, document = await connection.pipeline(commands)
                     unsure[own] -= not total.startswith("UNCERTAIN")
                     if not isinstance(total, Error):
                         saved[own] += 1
                         (value,) = json.loads(total)
-                        is_due = saved[own] <= value % 1000 <= saved[own] + unsure[own] and value < 2000
+                        is_due = value % 1000 <= saved[own] + unsure[own] and value < 2000
                         trial.holds("P5", is_due, f"{name(own)} is {value} at {cell} after {saved[own]} increments")
-                        trial.holds("P7", value > seen.get(own, 0), f"{name(own)} goes back to {value} at {cell}")
+                        pools.note(name(own), cell, opened, sent, value % 1000)
+                        has_risen = value > (last := seen.get(own, 0)) and value % 1000 > last % 1000
+                        trial.holds("P7", has_risen, f"{name(own)} goes from {last} to {value} at {cell}")
                         seen[own] = value
                     if not isinstance(document, Error):
                         trial.holds("P59", is_whole(other, document), f"{name(other)} at {cell}: {document!s:.80}")
@@ -79,16 +84,19 @@ async def bulk_return(trial: Trial) -> None:
         trial.equal("P9", "refusals in the dark", [r for r in await send(FIELD, backlog) if isinstance(r, Error)], [])
         await cluster.stop(FIELD)
         await start_all(trial, cluster, cells[:2])
-        using = asyncio.gather(*(use(cells[i % 2], touched[i::8]) for i in range(8)))
+        users = (use(cells[i % 2], touched[i::8]) for i in range(8))
+        using = asyncio.gather(*users, *(pools.watch(cell, stop) for cell in cells[:2]))
         await asyncio.sleep(1)
         await cluster.start(FIELD)
         for cell in rng.sample(cells, 3) * 2:
             await asyncio.sleep(rng.uniform(0.2, 1.2))
-            await cluster.stop(cell)
-            await cluster.start(cell)
+            with pools.outage(cell):
+                await cluster.stop(cell)
+                await cluster.start(cell)
         await asyncio.sleep(3)
         stop.set()
         await using
+        pools.judge()
         await level(trial, cells)
         numbers = range(OLD + NEW)
         views = [await send(cell, [("JSON.GET", name(number)) for number in numbers]) for cell in cells]
