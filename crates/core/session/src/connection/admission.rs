@@ -37,10 +37,9 @@ pub(crate) struct Admission {
     /// Since when the socket has not been empty. Reading ahead starts that anew.
     unread_since: Option<Duration>,
     reads_ahead: bool,
-    /// When it last had a turn, and the end of the last wait that was not for work: a pause of the whole cell, or another cell.
-    looked_at: Duration,
     /// For how long after its arrival a request can start and still be answered within its wait.
     start_time: Duration,
+    /// The end of the last wait that was not for work: a pause of the whole cell, or another cell.
     resumed_at: Duration,
     shedding: Shedding,
     /// Where the first request starts that was last shed for its own wait.
@@ -158,8 +157,8 @@ impl Admission {
             self.excuse(now);
         }
         let resumed_at = late_crowd.note_turn(config.queue_time_max, now);
-        let looked_at = std::mem::replace(&mut self.looked_at, now);
-        if self.next_arrived_at().is_some_and(|at| looked_at < at && at + config.queue_time_max < resumed_at) {
+        // A request that waits through a second standstill is held up by long turns.
+        if self.next_arrived_at().is_some_and(|at| self.resumed_at <= at && at + config.queue_time_max < resumed_at) {
             self.resumed_at = resumed_at;
         }
         if obstacle == Obstacle::OtherCell {

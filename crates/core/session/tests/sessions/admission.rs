@@ -136,6 +136,30 @@ fn a_cell_that_was_paused_does_not_take_the_requests_that_it_finds_for_overload(
 }
 
 #[test]
+fn requests_are_no_overload_after_one_standstill_whenever_they_were_read_and_are_after_two() {
+    let pings = &b"PING\nPING\nPING\n"[..];
+    // Each connection's turns, with the milliseconds for which the cell stands still before them.
+    for (turns, is_refused) in [
+        ([(2500, &b""[..]), (0, pings), (0, b"")], false),
+        ([(0, pings), (2500, b""), (0, b"")], false),
+        ([(0, pings), (1500, b""), (1500, b"")], true),
+    ] {
+        let mut world = World::with(Config { commands_per_poll_max: 1, ..Config::default() }, &[]);
+        let mut connections = (0..16).map(|_| world.connection(FIELD)).collect_vec();
+        let sent_at = world.clock(FIELD).uptime;
+        for (standstill_ms, input) in turns {
+            world.sleep(Duration::from_millis(standstill_ms));
+            for connection in &mut connections {
+                connection.note_arrival(sent_at);
+                connection.poll(input, Waker::noop(), world.clock(FIELD));
+            }
+        }
+        let replies = String::from_utf8_lossy(connections[15].output());
+        assert_eq!(replies.contains("OVERLOAD"), is_refused, "{replies}");
+    }
+}
+
+#[test]
 fn lone_requests_that_wait_for_the_disk_get_all_their_time_however_many_they_are() {
     let (mut world, clients) = slow_world(20);
     let hold = world[FIELD].replica.hold_writes();
@@ -170,10 +194,14 @@ fn a_command_that_may_wait_for_ever_ends_soon_after_its_client_hangs_up() {
 #[test]
 fn a_pipeline_that_has_only_yielded_its_turn_does_not_run_on_late() {
     let mut world = World::with(Config { commands_per_poll_max: 1, ..Config::default() }, &[]);
-    let mut connections = (0..16).map(|_| world.connection(FIELD)).collect_vec();
+    let (mut connections, mut other) =
+        ((0..16).map(|_| world.connection(FIELD)).collect_vec(), world.connection(FIELD));
     for input in [&b"PING\nPING\n"[..], b""] {
         connections.iter_mut().for_each(|connection| _ = connection.poll(input, Waker::noop(), world.clock(FIELD)));
-        world.sleep(Duration::from_secs(3));
+        for _ in 0..6 {
+            world.sleep(Duration::from_millis(500));
+            other.poll(b"PING\n", Waker::noop(), world.clock(FIELD));
+        }
     }
     assert!(connections[15].output().starts_with(b"+PONG\r\n-OVERLOAD"));
 }
@@ -182,10 +210,10 @@ fn a_pipeline_that_has_only_yielded_its_turn_does_not_run_on_late() {
 fn a_glance_runs_nothing_and_refuses_what_is_too_late() {
     let mut world = World::new();
     let mut connections = (0..16).map(|_| world.connection(FIELD)).collect_vec();
-    for input in [&b"INCR {own}\n"[..], b"", b""] {
+    for input in [&b"INCR {own}\n"[..], b"", b"", b"", b""] {
         assert!(connections.iter_mut().all(|connection| connection.output().is_empty()));
         connections.iter_mut().for_each(|it| _ = it.glance(input, Waker::noop(), world.clock(FIELD)));
-        world.sleep(Duration::from_millis(1150));
+        world.sleep(Duration::from_millis(575));
     }
     assert!(connections.iter_mut().all(|connection| connection.output().starts_with(b"-OVERLOAD")));
     assert_eq!(world.run_at(FIELD, "GET {own}"), "nil");
