@@ -1,5 +1,6 @@
 //! Forwarded reads at a home that waits for news of a backlog.
 
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_ahead::Neighbor;
@@ -72,6 +73,21 @@ fn a_read_that_waited_for_a_fetch_at_its_own_cell_waits_only_the_rest_at_a_home(
     assert_eq!(world.take(reader), "");
     stall_fetches(&mut world, home, Duration::from_secs(1));
     assert_eq!(world.take(reader), "-BEHIND; -BEHIND");
+}
+
+#[test]
+fn a_read_that_waits_for_a_fetch_at_a_busy_cell_is_refused_in_time_by_a_glance() {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"MESH READS STRICT\n", Waker::noop(), world.clock(FIELD));
+    await_backlog(&world, FIELD);
+    connection.poll(b"GET {own}k\nGET {own}j\n", Waker::noop(), world.clock(FIELD));
+    for (time_ms, refusal_count) in [(2500, 0), (500, 2)] {
+        stall_fetches(&mut world, FIELD, Duration::from_millis(time_ms));
+        await_backlog(&world, FIELD);
+        connection.glance(b"", Waker::noop(), world.clock(FIELD));
+        assert_eq!(String::from_utf8_lossy(connection.output()).matches("-BEHIND a backlog").count(), refusal_count);
+    }
 }
 
 #[test]

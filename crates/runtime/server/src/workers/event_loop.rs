@@ -5,7 +5,7 @@
 //!
 //! A round gives each client that has something to do one turn. [Peers](Rank::Peer) get theirs before and after it, and
 //! between slices of a long one. So neither kind gets less than half of a full loop. In a very long one, the clients that wait
-//! get [glances](super::Duty::glance) too, so that no refusal is late.
+//! get [glances](super::Duty::glance) too, whoever's turns make it long. So no refusal is late.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -90,7 +90,7 @@ pub(super) struct EventLoop {
     /// By rank, the duties that have yet to get their turn in this stage or round, and those for the next.
     round: [VecDeque<usize>; 2],
     due: [Vec<usize>; 2],
-    /// The clients that have yet to get a glance, and the uptime at which the round began or the last got one.
+    /// The clients that have yet to get a glance, and the uptime at which the round began or the last glances ended.
     unglanced: Vec<usize>,
     glanced_at: Duration,
     /// The duties whose output waits for the log, each with the first place that it waited for.
@@ -125,7 +125,7 @@ impl Relieved for EventLoop {
                 self.begin_round(now);
                 continue;
             };
-            let Some(mut hired) = self.begin_turn(key, turn, now) else { continue };
+            let Some(mut hired) = self.begin_turn(key, turn) else { continue };
             let take = || match turn {
                 Turn::Full => hired.duty.take_turn(&mut buffer, &hired.waker, now),
                 Turn::Glance => hired.duty.glance(&mut buffer, &hired.waker, now),
@@ -140,6 +140,10 @@ impl Relieved for EventLoop {
             // Clients that are answered now send their next writes in time for the next sync.
             if !self.unsynced.is_empty() && self.replica.synced() > synced {
                 synced = self.release_synced(now);
+            }
+            match turn {
+                Turn::Full => self.plan_glances(&mut events, now),
+                Turn::Glance => self.glanced_at = now.uptime,
             }
         }
     }
@@ -188,10 +192,14 @@ impl EventLoop {
     }
 
     /// Lines up the glances of a round that has gone on for long.
-    fn plan_glances(&mut self, now: Now) {
-        let (round, due) = (&self.round[Rank::Client as usize], &self.due[Rank::Client as usize]);
-        if now.uptime >= self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * (round.len() + due.len()) as u32 {
-            self.unglanced.extend(round.iter().chain(due));
+    #[inline]
+    fn plan_glances(&mut self, events: &mut Events, now: Now) {
+        let count = self.round[Rank::Client as usize].len() + self.due[Rank::Client as usize].len();
+        if now.uptime >= self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * count as u32 {
+            self.look(events, Some(Duration::ZERO));
+            self.gather(Some(events), now);
+            self.unglanced.extend(self.round[Rank::Client as usize].iter().chain(&self.due[Rank::Client as usize]));
+            self.glanced_at = now.uptime;
         }
     }
 
@@ -223,7 +231,6 @@ impl EventLoop {
                 Stage::Clients { .. } => {
                     let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
                     self.gather(events, now);
-                    has_clients.then(|| self.plan_glances(now));
                     self.line_up(Rank::Peer);
                     if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Sending }
                 }
@@ -237,12 +244,9 @@ impl EventLoop {
         }
     }
 
-    fn begin_turn(&mut self, key: usize, turn: Turn, now: Now) -> Option<Hired> {
+    fn begin_turn(&mut self, key: usize, turn: Turn) -> Option<Hired> {
         let slot = self.slots.get_mut(key)?;
-        match turn {
-            Turn::Full => slot.is_due = false,
-            Turn::Glance => self.glanced_at = now.uptime,
-        }
+        slot.is_due &= matches!(turn, Turn::Glance);
         slot.present.take().inspect(|_| self.away_count += 1)
     }
 
@@ -500,5 +504,81 @@ impl EventLoop {
             *hired.address.0.lock() = None;
             hired.duty.socket().map(|socket| self.poll.registry().deregister(&mut SourceFd(&socket)));
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::mpsc::{Sender, channel};
+    use std::task::Waker;
+
+    use super::super::{Duty, Workers};
+    use super::*;
+    use crate::{Clock, Storage};
+
+    const PEER_COUNT: usize = 1000;
+
+    /// It has one turn of 2 ms, which is too short for another thread to take over.
+    struct Peer(Arc<AtomicUsize>);
+
+    impl Duty for Peer {
+        fn take_turn(&mut self, _: &mut [u8], _: &Waker, _: Now) -> io::Result<()> {
+            std::thread::sleep(Duration::from_millis(2));
+            self.0.fetch_add(1, SeqCst);
+            Ok(())
+        }
+
+        fn send(&mut self, _: Now) -> Option<Wait> {
+            None
+        }
+    }
+
+    /// Its first turn brings the peers, and sets an alarm. It then tells how many of them had their turns before it was looked at.
+    struct Client {
+        worker: Option<Arc<Worker>>,
+        peer_turns: Arc<AtomicUsize>,
+        alarm_at: Duration,
+        report: Sender<usize>,
+    }
+
+    impl Duty for Client {
+        fn rank(&self) -> Rank {
+            Rank::Client
+        }
+
+        fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+            let Some(worker) = self.worker.take() else { return self.glance(buffer, waker, now) };
+            let peers = (0..PEER_COUNT).map(|_| Hired::new(Box::new(Peer(self.peer_turns.clone()))));
+            worker.post(|mail| mail.arrivals.extend(peers));
+            self.alarm_at = now.uptime + GLANCE_GAP;
+            Ok(())
+        }
+
+        fn glance(&mut self, _: &mut [u8], _: &Waker, now: Now) -> io::Result<()> {
+            let peer_turns = self.peer_turns.load(SeqCst);
+            if now.uptime >= self.alarm_at && peer_turns > 0 {
+                _ = self.report.send(peer_turns);
+            }
+            Ok(())
+        }
+
+        fn send(&mut self, _: Now) -> Option<Wait> {
+            Some(Wait { turn_at: Some(self.alarm_at), synced: None })
+        }
+    }
+
+    #[test]
+    fn a_client_whose_alarm_rings_does_not_wait_until_all_peers_have_had_their_turns() {
+        let folder = tempfile::tempdir().unwrap();
+        let storage = Storage::start(folder.path(), &"cell".into(), 64 << 20, 1).unwrap();
+        let (workers, (report, reports)) = (Workers::new(storage.clone(), Clock::start(), 1), channel());
+        let worker = Some(workers.0.worker(0).unwrap().clone());
+        workers
+            .adopt(Box::new(Client { worker, peer_turns: Arc::default(), alarm_at: Duration::ZERO, report }))
+            .unwrap();
+        let peer_turns = reports.recv().unwrap();
+        storage.stop().unwrap();
+        assert!(peer_turns < PEER_COUNT / 2, "the client waited for {peer_turns} turns of peers");
     }
 }

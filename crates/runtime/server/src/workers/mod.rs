@@ -71,7 +71,7 @@ pub(crate) trait Duty: Send {
     /// Takes input, with `buffer` as scratch space, and runs what has come. `waker` gives it another turn.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()>;
 
-    /// The same for a client whose turn is still far off. It runs nothing, and refuses what can wait no longer.
+    /// The same for a client whose turn is still far off. It sees only to what can wait no longer.
     fn glance(&mut self, _: &mut [u8], _: &Waker, _: Now) -> io::Result<()> {
         Ok(())
     }
