@@ -3,10 +3,10 @@
 **The trial was wrong, and is replaced.** `bulk-return` of the check of promises failed 6 of 104,013 checks on `861b1188`. At one depot, increments of three or more documents gave totals that lacked one answered increment each.
 Every document was right at the end. Sixteen more runs passed.
 
-**Trace.** The trial's load ran beside eight times the kills, some of them sooner, and each reply was recorded with its times and its connection. Two runs had 27 such replies, and the histories of twelve documents were read. Each went so:
+**Trace.** A like load ran beside four times the kills, some of them sooner, and each reply was recorded with its times and its connection. Two runs had 27 such replies, and the histories of twelve documents were read. Each went so:
 
 1. A depot had started again, and forwarded its clients' increments to the other depot or to the ship.
-2. That cell was killed within 0.2 s of the answer. In one history, which had no kill so soon, the ship went 4 s later.
+2. In nine, that cell was killed within 0.4 s of the answer. In three it was the ship, which had a backlog, and went 4 s later.
 3. The depot closed the connections that had seen those increments.
 4. A new connection's total lacked them while that cell was down or starting, and had them afterwards.
 
