@@ -19,9 +19,19 @@ OVERLOAD_LASTS = 3  # after a flood, by docs/clients.md
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
+def makes_a_document(op: Op) -> bool:
+    return op.verb == "add" and keys.decides(op.key, op.mark)
+
+
+def reads(op: Op) -> bool:
+    """Whether it follows the rule for reads."""
+    return op.verb in ("read", "clear") or makes_a_document(op)
+
+
 def goes_to_a_leader(op: Op) -> bool:
-    """`GETDEL` is the rounds' only deciding command."""
-    return op.verb == "clear" and keys.kind_of(op.key) == "tally" and op.cell in CORES and op.mode != "LOCAL"
+    """`GETDEL` and `JSON.SET … NX` are the rounds' only deciding commands."""
+    decides = makes_a_document(op) or (op.verb == "clear" and keys.kind_of(op.key) == "tally")
+    return decides and op.cell in CORES and op.mode != "LOCAL"
 
 
 class RefusalJudge:
@@ -123,12 +133,12 @@ class RefusalJudge:
         if len(trouble) == 1 and trouble[0].kind in ONE_HOME and op.cell not in trouble[0].cells:
             if self.may_need(op, trouble[0]) or time.is_moving(op.sent - GRACE, op.done):
                 return "X71"
-            return self.excuse_for_waiting(op) if op.verb in ("read", "clear") and op.mode == "STRICT" else ""
+            return self.excuse_for_waiting(op) if reads(op) and op.mode == "STRICT" else ""
         edges = [at for f in trouble for at in (f.start, f.end)]
         is_steady = all(f.effect in HARD for f in trouble) and not any(op.sent - 8 < at < op.done for at in edges)
         if trouble and not (is_steady and self.has_home_in_reach(op)):
             return "X60" if all(f.effect == "disk" for f in trouble) else "X71"
-        return self.excuse_for_waiting(op) if op.verb in ("read", "clear") else ""
+        return self.excuse_for_waiting(op) if reads(op) else ""
 
     def may_be_in_doubt(self, repeat: Op, trouble: list[Fault]) -> bool:
         """Whether a home that may alone know of an earlier try is out of reach, or has lost that with its disk."""
@@ -165,7 +175,7 @@ class RefusalJudge:
             is_past_the_sync = fault.kind == "failed-disk" and op.sent > fault.start + GRACE
             if not (is_past_the_sync and op.reply.startswith("UNCERTAIN")):
                 return "X60"
-        if op.reply.startswith(BEHIND) and op.verb in ("read", "clear") and (excuse := self.excuse_for_waiting(op)):
+        if op.reply.startswith(BEHIND) and reads(op) and (excuse := self.excuse_for_waiting(op)):
             return excuse if op.verb == "read" else "X57"
         is_troubled = time.faults(time.homes(op.key, op.done) | {op.cell}, op.sent - GRACE, op.done, TROUBLE)
         has_forwarded = op.cell in CORES and not time.serves(op.cell, op.key, op.sent - GRACE)
