@@ -60,6 +60,8 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
   rightly closed links that the judge took for slow. It now cuts the piece afterwards. At 4 kB/s and 14 streams the longest silence fell from 17 s to 0.35 s, at the same rate.
 - A consumer ended on a listing that had begun before the replicas agreed. It now ends on one that began after.
 - A reply counted as late when the checker's own process had stood still. A late reply is now dated by when the socket last received data.
+- Each addition to an array or a document's number began with `JSON.SET … NX`, and was judged as a plain write. Since 0.8.0 that command decides, so a failed leader looked like a refusal of a held key.
+  Half of those additions now go without it, and stay under P9. The others are judged as `GETDEL` is.
 
 ## What covers each promise
 
@@ -87,5 +89,8 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 | P73 | `deciding`, `absent-leaders`, `failing-leaders` |
 | P74 | `messages` |
 | P75 | `scripts` |
+| P130 | `lost-decisions` for decisions, and the rounds' assignments for plain writes, under P4 |
+| P149 to P152 | `sent` and `finals` |
+| P153, P154 | `lost-pops` and `appends`. Both fail on 0.7.0. |
 
 **Cost.** None to the cells.

@@ -50,9 +50,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--each", type=int, default=3, help="how many violations of each kind to show")
     parser.add_argument("--trials", default="all", help=f"run first: some of {','.join(TRIALS)}; `all`; or `none`")
     options = parser.parse_args()
-    options.trials = {"all": list(TRIALS), "none": []}.get(options.trials, sorted(set(options.trials.split(","))))
-    if unknown := set(options.trials) - set(TRIALS):
+    chosen = {"all": set(TRIALS), "none": set()}.get(options.trials, set(options.trials.split(",")))
+    if unknown := chosen - set(TRIALS):
         parser.error(f"unknown trials: {unknown}")
+    options.trials = [name for name in TRIALS if name in chosen]  # early ones need tags that later ones split
     if unknown := set((options.faults or "any").split(",")) - {*NAMES, "any", "none"}:
         parser.error(f"unknown faults: {unknown}")
     rng = random.Random(options.seed)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -21,7 +22,7 @@ from sessions import Session, Site
 REPEATED = "kill term kill-all pause isolate partition cut one-way slow flap retire split move hold drain courier"
 REPEATED += " restart-and-pause congest rolling-restart blink strand quota ration"
 ONCE = "wipe restore snapshot dark-restore dim-restore dead-home backlog long-backlog removal"  # one in a round
-ONCE += " full-disk failed-disk slow-disk damage two-losses flood upgrade maintenance frozen-home"
+ONCE += " full-disk failed-disk slow-disk damage two-losses flood upgrade maintenance frozen-home limp"
 NAMES = (*REPEATED.split(), *ONCE.split(), "latency")
 MIXES = (
     "restore,kill-all",
@@ -66,6 +67,7 @@ MIXES = (
 )
 BALLAST_BYTES, BALLAST_KEYS = 10_000, 1500  # hexadecimal, so it halves on a link
 FLOOD_CONNECTIONS, FLOOD_EDGES = 128, 5000
+LIMP_SECONDS, LIMP_KEYS = 75, 150_000
 
 
 def between(some: Iterable[str], others: Iterable[str] = CELLS) -> set[tuple[str, str]]:
@@ -297,6 +299,32 @@ class Faults:
     async def frozen_home(self) -> None:
         await asyncio.sleep(2)
         await self.pause(self.rng.choice(CORES), self.seconds - 2)
+
+    async def limp(self) -> None:
+        """A home or two run for a small share of the time, for longer than reads may lag, beside a bulk writer."""
+        tag = self.rng.choice(TAGS)
+        homes = found[0]["homes"] if (found := await self.slot_in_use(tag)) else CORES
+        writer, *cells = self.rng.sample(homes, min(len(homes), self.rng.choice((2, 2, 3))))
+        share, end = self.rng.choice((0.03, 0.1, 0.3)), time.monotonic() + LIMP_SECONDS
+        self.ballast += (names := [f"{tag}ballast:limp:{i}" for i in range(LIMP_KEYS)])
+
+        async def write() -> None:
+            for at in itertools.cycle(range(0, LIMP_KEYS, 500)):
+                if time.monotonic() > end:
+                    return
+                await ask_all(writer, [("SET", key, os.urandom(50).hex()) for key in names[at : at + 500]])
+                await asyncio.sleep(0.02)
+
+        async def starve(cell: str) -> None:
+            while time.monotonic() < end:
+                period = self.rng.uniform(0.02, 0.2)
+                for what, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+                    self.cluster.send(cell, what)
+                    await asyncio.sleep(period * part)
+
+        async with self.having(*cells):
+            with self.noted("limp", "slow", *cells, note=f"{share:.0%} of the time, while {writer} writes {tag}"):
+                await asyncio.gather(write(), *map(starve, cells))
 
     # Links
 

@@ -24,6 +24,7 @@ from trials_distances import long_pipelines, satellite
 from trials_ends import copied_ends
 from trials_finals import finals
 from trials_following import following, rescans
+from trials_lost_answers import appends, lost_decisions, lost_pops
 from trials_merging import deadlines, documents
 from trials_messages import messages
 from trials_moves import bulk_move
@@ -320,6 +321,9 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
             sent,
             scramble,
             throng,
+            lost_decisions,
+            lost_pops,
+            appends,
         ),
     )
 }
