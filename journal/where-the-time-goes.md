@@ -167,9 +167,45 @@ The storm's clock takes a refused read for a missing key. By the probes, that ma
 
 ## Was it the hosts or the code?
 
-Three of four earlier runs on limping hosts got through the moves, and none of the last five. No build since has run on sound hosts. So the collapse may be a regression, which only the same 61 machines can show.
-If they are sound, the storm runs to its end. If they limp, `084a8b4a` and the present build take turns on them, with a probe of the shared tag's lag.
+Three of four earlier runs on limping hosts got through the moves, and none of the next five. No build since had run on sound hosts. So the collapse might have been a regression, which only the same 61 machines could show.
+**It was the hosts.** These runs had the full peak and 20 million keys. The first three builds differ in no cell code but the third's trial.
 
-**It was the hosts.** On machines that withheld 8 to 11% on average, `ab7d0e96` refused nothing in the moves, and the shared tag never lagged by over 2 s. All 60 merges ended in time.
-But that run failed its final check: the check's own 1,280 connections overloaded a depot that limped, and a refused key counts as wrong. The check now has 320, and smaller batches.
-The next question is whether it then passes, with a store that is fifty times as large.
+| build | withheld: the mean depot; the worst | refused in the calm | in the dark | end |
+| --- | --- | --- | --- | --- |
+| `ab7d0e96` | 10%; 28% | none | none refused; 440 copies moved in 29 s | All 60 merges ended in time. **It failed its final check,** see below. |
+| `d9ad82c9` | 15%; 66% | 1.4% | **collapsed:** 13% refused after 30 s, and 31% after 70 | stopped |
+| with [later takeovers](alternatives/takeover.patch) | 19%; 55% | 3.6% | **collapsed:** 7% after 30 s, and 13% after 60 | stopped |
+
+Before the second we stored a billion keys on its machines for two minutes, and stopped, since their slowest would have used up our time.
+
+### The run that held
+
+| phase | limit | half had ended | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| 24 heavy merges | 34.2 s | 36.5 s | 38.1 s | 38.8 s | no tail: the links were full for 96% of the time |
+| 18 long merges | 126.5 s | 112.9 s | 120.6 s | 126.0 s | Not traced. The links carried 0.84 times the floor's bytes. |
+| 18 light merges | 0.1 s | 2.3 s | 2.6 s | 2.7 s | no tail |
+| serving after the restart of all | | 5.5 s | 5.9 s | 6.1 s | no tail |
+| the final check | | 66.6 s | 67.7 s | 157.4 s | More work: a few hosts read the ships' million held keys. |
+
+| load | p50, ms | p99 | the median depot's p99 | refused | a host computed | was withheld | its cell's processors | its threads waiting for one |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 18 | 174 | 154 | 0 | 50% | 8% | 2.2 | 1.0 |
+| dark, while 440 copies move | 44 | 541 | 312 | 0 | 54% | 9% | 2.7 | 1.7 |
+| the merge's first minute, with the failure | 173 | 1,798 | 1,398 | 176,124 | 58% | 9% | 3.1 | 2.7 |
+| the rest of it | 76 | 1,572 | 664 | 404,735 | 54% | 11% | 2.6 | 1.7 |
+
+That is 0.2% refused, none of it forbidden. Five depots lost 26 to 31% of their time during the merge, and their own clients had 88% of those refusals. A request cost a depot 76 µs in the calm, against 100 before.
+
+No read was wrong of 169 million, and the audit and the shared tag's sums passed. But the final check counted 1,541 of 47 million copies as wrong. All twelve that it printed were its own reads, refused by one depot, and it did not say whether the others were.
+It had 1,280 connections to each depot. It now has 320, and smaller batches. A refused key still fails it, but it looks at such keys once more and reports how many were still wrong.
+
+### What the collapses showed
+
+- **The first takeover of the shared tag cuts up its knowledge.** At each of its homes that went from 6 to over 20 kB within ten seconds, and stayed so. An old home merges its fetched keys one by one as it leaves, and the cuts heal only when the slowest writer's lag has passed.
+  Words then took 14% of those hosts, and the checks of held requests 8%. Depots that were no home of the tag and did not limp refused almost nothing.
+- **So we let a new home of a wide range take over only once it keeps up,** or after 60 s. Knowledge then stayed near 8 kB, and the first minute refused about half as much, on worse hosts. But it did not end the collapse, so it is not in the product.
+- **The lag is a standstill.** A ship on each host wrote the time to the tag and read the others'. In the first seconds of the dark that took 2 to 3 s. From about 15 s on, two of three ships that we looked at got nothing new of most writers for 25 to 40 s.
+  Two sound homes spent 1.2 and 1.9 processors on syncing, against 0.3 in the calm. We take them for hubs with many new homes and ways round. What starves those links was not traced: that is where to go on.
+
+Our probe was wrong twice more. It first asked one ship from every host, and so showed no lag. Its writes then kept the cells from being level, so the storm waited for it, which cost 40 processor hours.
