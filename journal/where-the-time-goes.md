@@ -168,7 +168,7 @@ The storm's clock takes a refused read for a missing key. By the probes, that ma
 ## Was it the hosts or the code?
 
 Three of four earlier runs on limping hosts got through the moves, and none of the next five. No build since had run on sound hosts. So the collapse might have been a regression, which only the same 61 machines could show.
-**It was the hosts.** These runs had the full peak and 20 million keys. The first three builds differ in no cell code but the third's trial.
+**It was the hosts.** These runs had the full peak and 20 million keys.
 
 | build | withheld: the mean depot; the worst | refused in the calm | in the dark | end |
 | --- | --- | --- | --- | --- |
@@ -195,7 +195,7 @@ Before the second we stored a billion keys on its machines for two minutes, and 
 | the merge's first minute, with the failure | 173 | 1,798 | 1,398 | 176,124 | 58% | 9% | 3.1 | 2.7 |
 | the rest of it | 76 | 1,572 | 664 | 404,735 | 54% | 11% | 2.6 | 1.7 |
 
-That is 0.2% refused, none of it forbidden. Five depots lost 26 to 31% of their time during the merge, and their own clients had 88% of those refusals. A request cost a depot 76 µs in the calm, against 100 before.
+That is 0.2% refused, none of it forbidden. Five depots lost 26 to 31% of their time during the merge, and their own clients had 88% of those refusals. A request cost a depot 76 µs in the calm, against 100 before on other machines.
 
 No read was wrong of 169 million, and the audit and the shared tag's sums passed. But the final check counted 1,541 of 47 million copies as wrong. All twelve that it printed were its own reads, refused by one depot, and it did not say whether the others were.
 It had 1,280 connections to each depot. It now has 320, and smaller batches. A refused key still fails it, but it looks at such keys once more and reports how many were still wrong.
