@@ -207,5 +207,6 @@ It had 1,280 connections to each depot. It now has 320, and smaller batches. A r
 - **So we let a new home of a wide range take over only once it keeps up,** or after 60 s. Knowledge then stayed near 8 kB, and the first minute refused about half as much, on worse hosts. But it did not end the collapse, so it is not in the product.
 - **The lag is a standstill.** A ship on each host wrote the time to the tag and read the others'. In the first seconds of the dark that took 2 to 3 s. From about 15 s on, two of three ships that we looked at got nothing new of most writers for 25 to 40 s.
   Two sound homes spent 1.2 and 1.9 processors on syncing, against 0.3 in the calm. We take them for hubs with many new homes and ways round. What starves those links was not traced: that is where to go on.
+  By reading, a span that drops out of history becomes a backlog. It then shares two turns with all moves, and waits with them while the store compacts, which it does three times as much during moves.
 
 Our probe was wrong twice more. It first asked one ship from every host, and so showed no lag. Its writes then kept the cells from being level, so the storm waited for it, which cost 40 processor hours.
