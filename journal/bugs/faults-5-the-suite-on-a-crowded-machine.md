@@ -55,6 +55,13 @@ A connection gives up after 2.85 s, as many do in that round, so a delay of 0.15
 With a log of such waits, one round had none over 2.93 s. Another had 20, of which three were over 3 s, and the longest 3.03 s. Few alarms rang late in it.
 So the time goes before a connection's clock starts, after its reply is made, or in the suite's own process. Which of those was not traced.
 
+**Narrowed.** A later trace showed [alarms that rang up to 1.6 s late](faults-10-a-strict-read-is-refused-late.md), and that is fixed. On processors that two clusters share, a turn still comes 0.1 to 0.5 s after its alarm, since the thread itself
+waits for a processor. Three rounds there had over 30 replies after 3 s. Only a wider margin would cover those.
+
+**Tried again: go-redis' margin for every unnamed client.** The marked test then passes, and 24 others of the 884 in `sessions` fail. Some only expect a refusal at 2.6 s. But the first write after a restart, a write behind one that was
+given up, a far leader's first client and a script that waits for its job all get `BEHIND` where they are served today. Giving that margin only to pipelines with an increment would still refuse the first two.
+Giving it only once a write has left would spare those, and leave the bug for a write that starts late. Neither was built.
+
 ## Requests that time out
 
 They fit [moves-3](moves-3-a-depot-stalls-while-slots-arrive.md) and [overload-3](overload-3-late-refusals.md), and are not traced. They have no test, since none has repeated.
