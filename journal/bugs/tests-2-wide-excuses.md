@@ -62,6 +62,8 @@ than their exceptions. Refusals of stock commands, and of redis-py's requests, a
 - A reply counted as late when the checker's own process had stood still. A late reply is now dated by when the socket last received data.
 - Each addition to an array or a document's number began with `JSON.SET … NX`, and was judged as a plain write. Since 0.8.0 that command decides, so a failed leader looked like a refusal of a held key.
   Half of those additions now go without it, and stay under P9. The others are judged as `GETDEL` is.
+- The trial `vitals` filled a disk once, and the store then freed 21 MB, so the cell was rightly `writable`. It now keeps the disk full.
+- Chosen trials ran by the alphabet, and `retiring` then met a tag that another had split among all depots. They now keep their order.
 
 ## What covers each promise
 

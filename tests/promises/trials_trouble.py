@@ -58,13 +58,23 @@ async def vitals(trial: Trial) -> None:
     ship, noise, asked = "ship-1", f"{{b}}trouble:{unique()}", trial.rng.choice(CORES)
     filler = trial.cluster.data(ship) / "filler"
 
+    def free_bytes() -> int:
+        return shutil.disk_usage(filler.parent).free
+
     def is_fresh(row: Any) -> bool:
-        return bool(abs((row["disk_free_bytes"] or 0) - shutil.disk_usage(filler.parent).free) < 8 << 20)
+        return bool(abs((row["disk_free_bytes"] or 0) - free_bytes()) < 8 << 20)
+
+    async def keep_full(file: int) -> None:
+        """The store may still give back the space of earlier trials' keys."""
+        while True:
+            os.posix_fallocate(file, 0, os.fstat(file).st_size + max(1, free_bytes() - (10 << 20)))
+            await asyncio.sleep(0.2)
 
     with trial.faults.noted("full-disk", "disk", ship), filler.open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler.parent).free - (10 << 20))
+        filling = asyncio.create_task(keep_full(file.fileno()))
         for cell in (ship, asked):
             await says(trial, cell, ship, "with a full disk", lambda row: row["writable"] is False and is_fresh(row))
+        filling.cancel()
         filler.unlink()
     await says(trial, asked, ship, "with room again", lambda row: row["writable"] and is_fresh(row))
 
