@@ -25,7 +25,7 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 | X38 | The snapshot had been linked for under 2 s since it was made, and another replica was out of its reach. |
 | X38, for `WAIT` | Between the write and `WAIT`, the cell that answered or one that may have run the write started on such a snapshot. |
 | X42 | A snapshot started alone, or lacked only unsent takes. |
-| X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. |
+| X45 | A refused listing: a link among its cell and the tag's homes had trouble in the last 16 s, or one of them is refilling. Or a default one gets `BEHIND` when a holder of the tag has been back with a backlog for 53 s, as 0.8.0 promises. In turn, one that is answered must have every key that is due (P16). |
 | X53 | A cell that it may forward to, or read ahead from, went out of its reach. |
 | X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
 | X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Collection
 
 import keys
-from layout import CORES, SHIPS
+from layout import CORES, HOLDS, SHIPS
 from record import Fault, Op
 from timeline import GRACE, HARD, TROUBLE, Timeline
 from verdicts import Verdicts
@@ -16,6 +16,7 @@ ONE_HOME = ("kill", "term", "pause", "slow-disk")  # faults that leave all other
 DEADLINE = 3.2  # 2.9 s, and some slack for the checker's own turn on a processor
 LEFT_AFTER = 2  # by when the others have left a home with a slow disk
 OVERLOAD_LASTS = 3  # after a flood, by docs/clients.md
+OVERDUE = 53  # from when a default read may wait for a backlog, by docs/reading-ahead.md
 AFTERMATH = 16  # for how long reads may wait after a link's trouble, by docs/reading-ahead.md
 
 
@@ -73,13 +74,21 @@ class RefusalJudge:
         self.out.broken(promise, excuse, what, op)
 
     def judge_listing(self, op: Op, follows_a_wait: bool) -> None:
-        """It fails only for a range that is out of reach, or under `STRICT` for one that is behind."""
+        """It fails only for a range that is out of reach or overdue, or under `STRICT` for one that is behind."""
         time = self.time
         if not op.reply.startswith(REFUSALS):
             return
         cells = {op.cell, *time.homes_of_tag(op.key[:3]), *(ship for ship in SHIPS if op.mode == "STRICT")}
         trouble = self.trouble(cells, op, AFTERMATH) or time.refilling(cells, op.sent, op.done)
         is_behind = op.mode == "STRICT" and time.is_moving(op.sent - GRACE, op.done)
+        holders = [ship for ship in SHIPS if op.key.startswith(HOLDS[ship])]
+        returns = [
+            thin
+            for backlog in time.faults(holders, op.sent, op.done, ("backlog",))
+            for thin in time.faults([*backlog.cells, *CORES], op.sent, op.done, ("slow",))
+            if thin.cells == backlog.cells and thin.start + OVERDUE < op.done
+        ]
+        is_behind |= bool(returns) and op.mode == "MERGED" and op.reply.startswith("BEHIND a backlog")
         excuse = self.admissible(op, "X45" if trouble or is_behind else "X57" * follows_a_wait)
         self.out.broken("P25", excuse, "a listing is refused, with every range in reach", op)
 
