@@ -34,3 +34,21 @@ A range whose transactions the home has costs one comparison, and nothing is add
 **Open.** If over 1,024 keys are joined, the decision's keys go alone: `a_decision_carries_no_halves_of_over_a_thousand_transactions` is expected to fail. To leave it unconfirmed would stop a busy queue's pops for as long as
 a backlog lasts, with no fault at all, and each would lose its element to `UNCERTAIN`. By the code, these go in parts too: a group of over 1 MB, keys of different tags, transactions that lie over 32,768 records back,
 and one that runs between the search and the reading of a key's whole state.
+
+## Tried for larger groups
+
+[The patch](../alternatives/large-joined-groups.patch) has two ways, and a trial in the simulator. Links carry 100 kB/s, behind 14 MB. So many transactions each add a job and its key, and a worker pops ten times, a second apart. Then the leader dies.
+
+| way | jobs | backlog in another tag | backlog in the queue's tag |
+| --- | --- | --- | --- |
+| The decision's keys go alone, as today. | 1,100 or 5,000 | 10 pops, whole | 10 pops, torn |
+| The group is held, and sync brings it. | 1,100 | 10 pops, whole | 1 `UNCERTAIN` and 9 `BEHIND`, none torn |
+| | 5,000 | 9 pops and 1 `UNCERTAIN`, whole | the same |
+| The group goes in one message of any size. | 1,100 or 5,000 | 10 pops, whole | 10 pops, whole |
+
+Holding ends the tear, but with no fault at all it stops every decision under that lease until the backlog has passed. The tear takes a lost disk, which loses that backlog anyway and is reported.
+
+One message only moves the bound. It cost about a millisecond for each key, on a thread that serves clients, which simulated time does not count. With 10,000 jobs the run took 190 s in place of 7.
+By the code, a home takes no more excerpts once about 8,000 keys have cut its knowledge, so the leader makes them again and again.
+
+A wrong guess: that any backlog would stop a held group. New small writes pass the bulk of another tag, so sync brought them in a second or two.

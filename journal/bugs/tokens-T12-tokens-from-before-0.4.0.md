@@ -22,4 +22,7 @@ At first only a store of 0.3.0 got one. But one that 0.4.0 or 0.5.0 has opened n
   after the usual upgrade. `once::a_ship_that_0_3_0_may_have_spared_gets_a_floor_though_…` is expected to fail.
 - Voids that 0.3.0 joined. A home could make their steps again from its receipts, by reading all of those once. That was not built, and has no test.
 
+**Tried, and undone: the same floor for a store of 0.6.** The marked test then passed. But a ship of 0.6 that had never run 0.3.0 and carried one write of a neighbour gave its home a floor, with no fault at all. That home still had it a minute later,
+and a floor refuses cluster clients' tokens. Doing so for 0.7 too would bring that to the usual upgrade, for the sake of three upgrades within a week.
+
 **Cost.** A binding of 0.3.0 whose write never arrived gets `UNCERTAIN`. A home that is filled from such a ship has a floor for 7 days, or until another home fills it, and the ship keeps its own for up to 14. So has a home that gets a stranger's writes only from such a ship, which had them from a courier.
