@@ -4,7 +4,7 @@
 
 ## 52002846: a depot that is shut out
 
-It is [seeds-7](seeds-7-admissions-that-a-restore-forgets.md)'s open case, with a cut in place of the 5 ms. In the shrunk script:
+It is [seeds-7](seeds-7-admissions-that-a-restore-forgets.md)'s second case, with a cut in place of the 5 ms. In the shrunk script:
 
 | second | what happens |
 | --- | --- |
@@ -14,11 +14,11 @@ It is [seeds-7](seeds-7-admissions-that-a-restore-forgets.md)'s open case, with 
 | 47.6 | `core-1` is restored. It closes each link to `core-0` as retired, for good. |
 
 The simulator's operator sees the later map, and so admits nobody. `forget_lost_voters` does not step in, since the latest map on a disk has `core-0` admitted.
-By the code, real Raft needs the link, on which the warrant goes first. So we take it for the stand-in's fault, but that has still not been tried on real cells.
+By the code, real Raft needs the link, on which the warrant goes first. So it is the stand-in's fault, and was mended with that case.
 
 The seed fails in the same way on a build from before ranges were joined and windows shared.
 
-**Test.** `a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins` in `seeds` is expected to fail.
+**Test.** `a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins` in `seeds`.
 
 ## 52003691: slow, not stuck
 

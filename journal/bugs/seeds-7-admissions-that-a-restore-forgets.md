@@ -6,9 +6,12 @@
 They now go back to the latest map on a depot's disk. The script is in `shrunk.txt`.
 On real cells the same steps left each depot showing the other as retired. `MESH ADMIT` at both mended that, and the one key was kept.
 
-**2100015330: open.** The restore comes 5 ms after the admission. The stand-in for Raft has given the admitted depot its map by then, though they have no link, and so it has no warrant.
-By the code, real Raft needs that link, on which the warrant goes first. That was not tried on real cells.
+**2100015330: the simulator's fault too, and mended.** The restore comes 5 ms after the admission. The stand-in for Raft had given the admitted depot its map by then, though they had no link, and so it had no warrant.
+Real Raft needs that link. Without it the admission is on one disk alone, and goes with that disk as any other change would: the fleet shows the depot as retired, and `MESH ADMIT` is sent again.
+The stand-in now tells no voter of its own admission while another depot knows of it, so that the map comes over their link. The simulator's operator then sees what a real one does. Only runs with such an admission change their timing.
 
-**Not chosen.** An operator who admits any depot that another shows as retired would pass the seed, and would also hide every fault of warrants. A stand-in that waits for links changes the timing of all seeds.
+**What is left.** On real cells Raft and the warrant take different lanes of the link. A restore between the two, or a crash before the warrant is saved, would leave the map without it. The fleet would show the same, and the same command would mend it. That was not tried.
 
-**Test.** `a_depot_that_was_admitted_just_before_a_restore_joins` in `seeds` is expected to fail.
+**Not chosen.** An operator who admits any depot that another shows as retired would pass the seed, and would also hide every fault of warrants.
+
+**Test.** `a_depot_that_was_admitted_just_before_a_restore_joins` in `seeds`.

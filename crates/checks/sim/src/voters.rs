@@ -8,7 +8,7 @@ use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{ProposalError, Ticket};
 use itertools::Itertools;
 
-use crate::cell::Process;
+use crate::cell::{Cell, Process};
 use crate::driver::Task;
 use crate::timing::Timing;
 use crate::world::{self, World};
@@ -89,11 +89,20 @@ impl World {
         is_majority
     }
 
+    /// Whether the voter was admitted again, and has yet to hear so from a depot that knows. Real Raft needs their link too.
+    fn awaits_admission(&self, voter: usize) -> bool {
+        let Some(admitted) = self.map.cell(&self.cells[voter].spec.name).filter(|it| it.is_back()) else {
+            return false;
+        };
+        let knows = |cell: &Cell| cell.on_disk.map.as_ref().is_some_and(|map| map.version() >= admitted.changed());
+        !knows(&self.cells[voter]) && self.cells.iter().any(|cell| cell.is_core() && knows(cell))
+    }
+
     pub(crate) fn handle_voters(&mut self, event: Event) {
         match event {
             Event::Commit(proposer, change) => self.commit(proposer, &change),
             Event::Wake { cell, run } => self.wake(cell, run),
-            Event::Committed(voter) if self.awake(voter).is_some() => {
+            Event::Committed(voter) if self.awake(voter).is_some() && !self.awaits_admission(voter) => {
                 let map = Arc::new(self.map.clone());
                 self.process(voter).mesh().handle_committed(map);
                 self.run_soon(voter, Task::Mesh);
@@ -104,7 +113,7 @@ impl World {
                 self.process(cell).mesh().handle_verdict(ticket, verdict);
                 self.run_soon(cell, Task::Mesh);
             }
-            // A frozen process finds the map waiting when it goes on.
+            // It finds the map waiting when it goes on, or has linked.
             Event::Committed(voter) if self.cells[voter].process.is_some() => self.schedule_voters(WAKE_RETRY, event),
             Event::Committed(_) | Event::Verdict(..) => {}
         }

@@ -254,9 +254,8 @@ fn a_restored_depot_links_to_one_that_was_admitted_after_its_backup_and_has_lost
     }
 }
 
-/// seeds-7: the stand-in for Raft gives an admitted voter its map with no link, and so with no warrant.
+/// The admission goes with the restored disk, and is made again. See `journal/bugs/seeds-7-admissions-that-a-restore-forgets.md`.
 #[test]
-#[should_panic(expected = "core-0 is still Joining")]
 fn a_depot_that_was_admitted_just_before_a_restore_joins() {
     let script = "cores 2 fields 0 copies 1 keys 6 members 1: wipe 0; retire 0; wait 5582; retire 2; wait 500; backup 1; \
                   retire 2; wait 500; admit 0; drain 1; wait 3; retire 641 6 38; wait 2; restore 1";
@@ -266,9 +265,8 @@ fn a_depot_that_was_admitted_just_before_a_restore_joins() {
     }
 }
 
-/// seeds-11: as above, but a cut keeps the two depots apart from the admission until just before the restore.
+/// As above, but a cut keeps the two depots apart from the admission until just before the restore.
 #[test]
-#[should_panic(expected = "core-0 is still Joining")]
 fn a_depot_that_was_admitted_behind_a_cut_before_a_restore_joins() {
     let script = "cores 2 fields 0 copies 1 keys 6 members 1: ask 0 0 4; ask 1 0 4; ask 2 0 4; ask 3 0 4; \
                   wait 3000; wipe 0; wait 6000; wipe 2; wait 6000; add 0; wipe 0; wait 4074; retire 0; wait 5582; \
@@ -306,7 +304,7 @@ fn cuts_a_full_disk_and_a_retirement_need_no_repair() {
     run(&script.parse().unwrap(), false).unwrap();
 }
 
-/// seeds-8
+/// Its connections forward one read for each round trip, which no real cell's do. See `journal/bugs/seeds-8-repairs-and-a-slow-consumer.md`.
 #[test]
 #[should_panic(expected = "consumer Some(2) has None for")]
 fn a_consumer_at_a_slow_ship_catches_up_in_time() {
