@@ -223,6 +223,7 @@ impl Edits {
         if self.planned.is_empty() {
             return;
         }
+        entry.end_key_seal();
         let mut later = self.planned.iter().map(|(place, edit)| later_end_ms(entry, place, edit.replaces()));
         if later.all(|end_ms| end_ms.is_none()) {
             return Self::make(self.planned, entry, counts);
@@ -340,6 +341,8 @@ const SPARED_BY_ASSIGNMENT: &[Role] = &[Role::Assigned, Role::Added, Role::Absen
 
 /// Replaces all that this cell has seen at and under a place.
 pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
+    // What deleted numbers have left lies behind the seal, and must be reset like the rest.
+    entry.end_key_seal();
     let end_ms = later_end_ms(entry, place, true);
     entry.write_outlasting(end_ms, |entry| {
         clear(entry, [(place, SPARED_BY_ASSIGNMENT)]);

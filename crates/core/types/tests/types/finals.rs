@@ -246,6 +246,24 @@ fn it_is_refused_until_the_upgrade_is_finished() {
 }
 
 #[test]
+fn a_document_that_ends_it_replaces_the_increments_that_another_cell_undeletes() {
+    for write in ["JSON.SET k $ {\"m\":22}", "JSON.SET k $ {\"m\":22} NX", "JSON.MERGE k $ {\"m\":22}"] {
+        let [plain, sealed] = ["DEL k", "MESH FINAL DEL k"].map(|removal| {
+            let mut cells = play("a: JSON.SET k $ {\"m\":3}; a: JSON.NUMINCRBY k $.m 11");
+            let page = pages(&mut backup_of(&cells[0])).remove(0);
+            cells[0].run(removal);
+            merge_all(&mut cells);
+            cells[1].clock_ms += 1000;
+            cells[1].run(write);
+            revive(&mut cells[0], &page);
+            merge_all(&mut cells);
+            cells[2].run("JSON.GET k")
+        });
+        assert_eq!(sealed, plain, "{write}");
+    }
+}
+
+#[test]
 fn an_undelete_ends_it() {
     for [write, removal, count, ..] in PLACES {
         let mut cells = play(&format!("a: {write}"));

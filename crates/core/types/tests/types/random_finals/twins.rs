@@ -184,7 +184,7 @@ fn run(seed: u64) {
 
 #[test]
 fn a_cell_differs_from_its_twin_only_by_the_rule() {
-    super::seeds(1500).chain([23266]).for_each(run);
+    super::seeds(1500).chain([23266, 46914]).for_each(run);
 }
 
 /// For each type whose members can have one: two writes, a removal, and a read.
