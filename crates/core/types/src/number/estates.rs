@@ -6,6 +6,8 @@
 //! The deletion has left cuts on the same runs. So a cut counts only if it was seen by a *rival*: an assignment that stands
 //! beside the estate. A rival or a deadline that is deleted at its end leaves a *forfeit*, which says what it had taken.
 
+use std::collections::BTreeMap;
+
 use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +131,13 @@ impl Estate {
                 legacy.heirs.push(closing.dot);
             }
         }
+        // A dark cell deletes the cuts on its own ended runs as it goes on counting. Copies outlive that, and tell what rivals had seen.
+        let is_needed = |cut: &Cut| cut.run.actor != actor && self.legacies.iter().any(|it| it.run == cut.run);
+        let needed =
+            items.iter().copied().filter_map(Cut::decode).filter(|it| it.item.role == Role::Cut && is_needed(it));
+        let copy = |name: &Blob| Some((name.clone(), Cut::carried_over(&unit.parts[unit.find(name).ok()?])?));
+        let copies = BTreeMap::from_iter(needed.filter_map(|cut| copy(cut.item.part)));
+        copies.into_iter().for_each(|(name, payload)| key.put(unit_name, &name, 0, payload));
         self.legacies.extend(resets);
         self.since = since;
         let run = Run::payload(round, Dot::pending(actor), &self.worth().unwrap_or_default());

@@ -240,6 +240,20 @@ fn an_increment_that_a_dark_assignment_had_not_seen_still_counts() {
 }
 
 #[test]
+fn a_dark_assignment_replaces_saved_increments_though_their_writer_has_dropped_the_record_of_their_reset() {
+    let mut cells = crate::script::play("b: INCRBY k 1; merge");
+    let saved = pages(&mut backup_of(&cells[0])).remove(0);
+    run(&mut cells, 0, "SET k 6");
+    merge_all(&mut cells);
+    run(&mut cells, 0, "DEL k");
+    assert_eq!(revive(&mut cells[0], &saved), "1");
+    run(&mut cells, 1, "INCRBY k 100");
+    run(&mut cells, 2, "SET k 20");
+    merge_all(&mut cells);
+    assert_eq!(cells[2].run("GET k"), "120");
+}
+
+#[test]
 fn a_key_may_come_back_twice_while_a_ship_is_dark() {
     for (shared, dark) in [
         ("JSON.SET k $ [[1]]; JSON.ARRAPPEND k $ [2]", "JSON.NUMINCRBY k $[*][0] 1"),

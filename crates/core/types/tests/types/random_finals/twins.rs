@@ -102,7 +102,8 @@ fn check(cell: &mut Cell, twin: &mut Cell, finals: &Finals, story: &[String]) {
     // A value that an edit overlays is listed within its whole text.
     let is_listed = |lost: &String| listed.iter().any(|it| it.contains(lost.rsplit('=').next().unwrap()));
     assert!(plainly_listed.iter().all(is_listed), "{listed:?} in {story:?}");
-    let has_value = twin.run("EXISTS k") == "1" && twin.run("XLEN k") != "0";
+    // Nobody wrote the empty document that concurrent removals of its members leave.
+    let has_value = twin.run("EXISTS k") == "1" && twin.run("XLEN k") != "0" && twin.run("JSON.GET k") != "{}";
     assert_eq!(!listed.is_empty(), has_value || !plainly_listed.is_empty(), "{listed:?} in {story:?}");
 }
 
@@ -184,7 +185,7 @@ fn run(seed: u64) {
 
 #[test]
 fn a_cell_differs_from_its_twin_only_by_the_rule() {
-    super::seeds(1500).chain([23266, 46914]).for_each(run);
+    super::seeds(1500).chain([23266, 46914, 60518, 184202]).for_each(run);
 }
 
 /// For each type whose members can have one: two writes, a removal, and a read.
