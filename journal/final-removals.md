@@ -41,11 +41,16 @@ the listing would then name the keeper and not the ship.
 `random_finals/model.rs` keeps every operation with its past, for five types, restores, erasures and rounds. `twins.rs` runs all eight types, deadlines and undeletes beside cells that get only plain commands. The simulator's oracle has the rule a third time, and the trial `finals` checks real cells under faults.
 With plain removals in its place, 317 of that trial's 7,980 checks fail.
 
-The twins at first differed in about one history in 25,000. The tests run the first 1,500, and those two.
+The twins at first differed in about one history in 25,000. The tests run the first 1,500, and those below that are mended.
 
 - Seed 23266 was a bug. A member's seal left its type's tag on the key, so a list's last pop deleted the key to keep that type from surfacing, and cleared the list's conflicts with it. It now does so only for a deadline or a type that shows.
 - Seed 25541 was the twin's fault. The plain removal of a counter stores a record, and so is a write, which moves its cell's earlier writes under a longer life. A counter that has lost does not show, so its removal is no write of that kind,
   and the cell's outcome is the one of the four rules of expiry. The twin now clears such a counter in that way too, and no step is left out for it.
+- Seed 46914 was a bug. `JSON.SET` looked for increments to reset while it still saw the blank key, and ended the seal only with its first `put`. So it left no stub, and the increments of another cell's concurrent `undelete` were added to it: 33 for 22. A document's writes now end the seal first.
+- Seed 60518 was a bug of `undelete`, with no seal needed. A dark assignment takes the saved increments that it had seen, and a cut tells which. But their writer deletes that cut when it next counts, and they then counted on top: 121 for 120.
+  The twin was right by luck, since clearing a key writes its cuts anew. An undelete now does that for the cuts that it needs.
+- Seed 184202 was the twin's fault. Concurrent removals left an empty document, which nobody had written, and so is not listed.
+- Seed 92881 still differs, by erasing and not by a seal. Only the cell erases, so its deadline also covers a dot that is erased but still stored, and with it that dot's heir from a concurrent `undelete`. The manual says that a saved value ends with such a deadline. The twin keeps the value, and lists it.
 
 ## What it costs
 
