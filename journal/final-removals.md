@@ -49,8 +49,11 @@ The twins at first differed in about one history in 25,000. The tests run the fi
 - Seed 46914 was a bug. `JSON.SET` looked for increments to reset while it still saw the blank key, and ended the seal only with its first `put`. So it left no stub, and the increments of another cell's concurrent `undelete` were added to it: 33 for 22. A document's writes now end the seal first.
 - Seed 60518 was a bug of `undelete`, with no seal needed. A dark assignment takes the saved increments that it had seen, and a cut tells which. But their writer deletes that cut when it next counts, and they then counted on top: 121 for 120.
   The twin was right by luck, since clearing a key writes its cuts anew. An undelete now does that for the cuts that it needs.
-- Seed 184202 was the twin's fault. Concurrent removals left an empty document, which nobody had written, and so is not listed.
-- Seed 92881 still differs, by erasing and not by a seal. Only the cell erases, so its deadline also covers a dot that is erased but still stored, and with it that dot's heir from a concurrent `undelete`. The manual says that a saved value ends with such a deadline. The twin keeps the value, and lists it.
+- Seed 184202 was the twin's fault. Concurrent removals left an empty document, which nobody had written, and so is not listed. That no empty one is listed was a wrong guess, which seed 105497 refuted.
+
+The twins of whole keys still differ in about one history in 20,000, as in seeds 92881, 119059, 123393, 149092 and 162642. Each has an `undelete` beside a concurrent deadline, which in the cell also ends a value that has come back.
+A deadline covers each writer's dots up to the highest in the key, and a saved value falls under it if its old dot does. The manual says so. The cell has dots that its twin lacks: a seal's, or those that are erased but still stored.
+Any remaining write of that cell would do the same in a plain key. That was traced in 92881. The others were only read, and have that shape. An exact twin would need the same dots, and would then be no independent reference.
 
 ## What it costs
 

@@ -102,8 +102,13 @@ fn check(cell: &mut Cell, twin: &mut Cell, finals: &Finals, story: &[String]) {
     // A value that an edit overlays is listed within its whole text.
     let is_listed = |lost: &String| listed.iter().any(|it| it.contains(lost.rsplit('=').next().unwrap()));
     assert!(plainly_listed.iter().all(is_listed), "{listed:?} in {story:?}");
-    // Nobody wrote the empty document that concurrent removals of its members leave.
-    let has_value = twin.run("EXISTS k") == "1" && twin.run("XLEN k") != "0" && twin.run("JSON.GET k") != "{}";
+    let mut has_value = twin.run("EXISTS k") == "1" && twin.run("XLEN k") != "0";
+    // Concurrent removals can leave an empty document that nobody wrote. It is listed just if it would be behind another type.
+    if twin.run("JSON.GET k") == "{}" {
+        blank.run("SET k hiding");
+        blank.hear(twin);
+        has_value = !blank.conflicts("k").is_empty();
+    }
     assert_eq!(!listed.is_empty(), has_value || !plainly_listed.is_empty(), "{listed:?} in {story:?}");
 }
 
@@ -185,7 +190,7 @@ fn run(seed: u64) {
 
 #[test]
 fn a_cell_differs_from_its_twin_only_by_the_rule() {
-    super::seeds(1500).chain([23266, 46914, 60518, 184202]).for_each(run);
+    super::seeds(1500).chain([23266, 46914, 60518, 105497, 184202]).for_each(run);
 }
 
 /// For each type whose members can have one: two writes, a removal, and a read.
