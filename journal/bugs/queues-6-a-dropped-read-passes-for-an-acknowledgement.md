@@ -60,6 +60,6 @@ For the last, deliveries are tied only if each is of a side that still counts as
 
 **Tests.** The four seeds in `random_queues`, and `stream_groups::what_a_group_that_is_made_anew_…`.
 
-Seeds up to 60,000 found two more. In 51213 a shelved delivery showed as pending until the next write, since its reader had gone on in the new group. It now counts for no side.
-53790 still fails, and loses nothing. Of two united groups one is destroyed and the other expires, a cell reads the first, and a longer life brings the second back. That one then gives the entry as new.
+Seeds up to 75,000 found three more. In 51213 a shelved delivery showed as pending until the next write, since its reader had gone on in the new group. It now counts for no side.
+53790 and 60612 still fail, and lose nothing. Of two united groups one is removed and the other expires, a cell reads the first, and a longer life brings the second back. That one then gives the entry as new.
 The model takes the read for one of both groups, since it does not know when a birth expires.

@@ -50,6 +50,7 @@ pub(crate) struct Health {
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
     pub rider_observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub frame_observers: parking_lot::RwLock<Vec<FrameObserver>>,
+    pub bond_test: parking_lot::RwLock<Option<crate::fetched::BondTest>>,
     pub fetched_merger: OnceLock<crate::fetched::FetchedMerger>,
 }
 

@@ -88,6 +88,10 @@ impl Service {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
         executor.is_field().then(|| executor.watch_for_spent()).transpose()?;
+        let weak = Arc::downgrade(&executor);
+        executor.replica.judge_notes_by(move |span, is_drained| {
+            weak.upgrade().is_some_and(|it| it.leaders.deciding.pledges.bind_to(span, is_drained))
+        });
         let (own, ahead) = (executor.clone(), executor.ahead.clone());
         let forwarding = cellmesh_forward::Setup {
             cell: executor.cell.clone(),

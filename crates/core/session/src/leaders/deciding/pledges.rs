@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Notes, Refusal};
 use cellmesh_types::{Precedent, Undoing};
@@ -36,6 +36,10 @@ pub(super) struct Pledge {
     pub elements: Vec<u64>,
     /// The writes that came with them.
     pub precedents: Vec<Precedent>,
+    /// Whether the pop is known to have no rival. That is saved only for a pledge that lasts.
+    is_sure: bool,
+    /// The cell that it may have been sent to, and that may be settling it. Only that one's retirement frees it for another.
+    heir: Option<CellId>,
 }
 
 /// What is kept of a pledge in memory.
@@ -51,6 +55,13 @@ pub(crate) struct Pledged {
     /// Whether the pop has no rival, once that is known.
     stands: Arc<OnceLock<bool>>,
     is_of_this_run: bool,
+    /// Whether its note says that it stands.
+    pub(super) is_saved_as_sure: bool,
+    pub(super) heir: Option<CellId>,
+    /// Whether another leader has taken some of its elements too, and it waits only for its client's cell.
+    pub(super) has_rival: bool,
+    /// How many rounds of questions it has seen.
+    pub(super) round_count: u8,
 }
 
 /// A cell's pledges, by [`Pledged::id`].
@@ -67,6 +78,25 @@ pub(super) fn pledge_name(id: Ticket) -> Blob {
 }
 
 impl Pledged {
+    /// As its note has it.
+    fn of(Pledge { origin, claim, undoing, is_sure, heir, .. }: Pledge, dot: Dot, lsn: Lsn) -> Self {
+        let (position, stands) =
+            (Position::of(&undoing.key), Arc::new(if is_sure { true.into() } else { OnceLock::new() }));
+        Self {
+            origin,
+            claim,
+            position,
+            dot,
+            lsn,
+            stands,
+            is_of_this_run: false,
+            is_saved_as_sure: is_sure,
+            heir,
+            has_rival: false,
+            round_count: 0,
+        }
+    }
+
     pub fn id(&self) -> Ticket {
         self.claim.of(&self.origin)
     }
@@ -78,6 +108,16 @@ impl Pledged {
 
     pub(super) fn is_sure(&self) -> bool {
         self.stands.get() == Some(&true)
+    }
+
+    /// Whether only an earlier run could have said if it stands.
+    pub(super) fn is_forgotten(&self) -> bool {
+        !self.is_of_this_run && !self.is_sure()
+    }
+
+    /// Every cell that could have taken one of its elements has said that it has not.
+    pub(super) fn clear(&self) {
+        self.stands.get_or_init(|| true);
     }
 }
 
@@ -99,6 +139,12 @@ impl Pledges {
         self.all.lock().get(&id).is_some_and(|it| !it.is_sure())
     }
 
+    /// Whether one could be lost if this cell ceased to be a home of the span now. A drained cell may then be retired at once.
+    pub fn bind_to(&self, span: &Span, is_drained: bool) -> bool {
+        let binds = |it: &Pledged| !it.has_rival && (is_drained || !it.is_saved_as_sure);
+        self.all.lock().values().any(|it| binds(it) && span.contains(&Border::before(it.position)))
+    }
+
     /// Whether any such lies in the stretch.
     pub(super) fn are_unsure_in(&self, stretch: Stretch) -> bool {
         self.all.lock().values().any(|it| stretch.contains(it.position) && !it.is_sure())
@@ -118,10 +164,25 @@ impl Executor {
         assert_eq!(undoing.elements.len(), elements.len(), "a pop gives what it takes");
         let (position, run) = (Position::of(&undoing.key), self.replica.actor());
         let (grounds, stands) = mandate.minutes.pending.as_ref().and_then(|it| it.grounds_at(position)).unzip();
-        let pledge = Pledge { origin: origin.clone(), claim, run, grounds, undoing, elements, precedents };
-        notes.put(&pledge_name(claim.of(origin)), Some(self.tokens.outlasting(&pledge, now)));
+        let (origin, is_sure) = (origin.clone(), grounds.is_none());
+        let pledge = Pledge { origin, claim, run, grounds, undoing, elements, precedents, is_sure, heir: None };
+        notes.put(&pledge_name(claim.of(&pledge.origin)), Some(self.tokens.outlasting(&pledge, now)));
         let (dot, stands) = (Dot { actor: run, sequence: 0 }, stands.unwrap_or_else(|| Arc::new(true.into())));
-        Pledged { origin: pledge.origin, claim, position, dot, lsn: Lsn::default(), stands, is_of_this_run: true }
+        Pledged { stands, is_of_this_run: true, ..Pledged::of(pledge, dot, Lsn::default()) }
+    }
+
+    pub(super) fn read_pledge(&self, id: Ticket) -> Result<Option<Pledge>, Refusal> {
+        self.replica.note(&pledge_name(id))?.map(|value| self.tokens.value_of(&value)).transpose()
+    }
+
+    /// Saves that a pledge stands, and its heir. Neither may be forgotten in a restart.
+    pub(super) fn save_as_sure(&self, id: Ticket, heir: Option<CellId>, now: Now) -> Result<(), Refusal> {
+        let Some(pledge) = self.read_pledge(id)? else { return Ok(()) };
+        let value = Some(self.tokens.outlasting(&Pledge { is_sure: true, heir: heir.clone(), ..pledge }, now));
+        let lsn = self.replica.put_notes_in_reserve(vec![Note { name: pledge_name(id), value }])?;
+        let mut all = self.leaders.deciding.pledges.all.lock();
+        all.entry(id).and_modify(|it| (it.is_saved_as_sure, it.heir, it.lsn) = (true, heir, lsn));
+        Ok(())
     }
 
     /// Takes up the pledges of earlier runs.
@@ -134,7 +195,8 @@ impl Executor {
 
     /// Takes over the pledges of a drained cell. Their pops have no rivals.
     pub fn inherit_pledges(&self, values: &[Blob], now: Now) -> Result<Ran, Stop> {
-        let pledges = values.iter().map(|value| postcard::from_bytes(value).map(|it| Pledge { grounds: None, ..it }));
+        let as_own = |pledge| Pledge { grounds: None, is_sure: true, heir: None, ..pledge };
+        let pledges = values.iter().map(|value| postcard::from_bytes(value).map(as_own));
         let pledges: Vec<_> = pledges.try_collect().map_err(|_| "ERR a pledge is malformed".to_owned())?;
         let note = |it: &Pledge| Note {
             name: pledge_name(it.claim.of(&it.origin)),
@@ -145,12 +207,10 @@ impl Executor {
         Ok(Ran::value(&(), lsn, &[]))
     }
 
-    fn take_up_pledge(&self, Pledge { origin, claim, run, grounds, undoing, .. }: Pledge, lsn: Lsn) {
-        let position = Position::of(&undoing.key);
+    fn take_up_pledge(&self, pledge: Pledge, lsn: Lsn) {
+        let (position, run) = (Position::of(&pledge.undoing.key), pledge.run);
         let span = Border::around(position..=position);
         let dot = Dot { actor: run, sequence: self.replica.latest(&span).0.most(&span).get(run) };
-        let stands = Arc::new(if grounds.is_none() { true.into() } else { OnceLock::new() });
-        let pledged = Pledged { origin, claim, position, dot, lsn, stands, is_of_this_run: false };
-        self.leaders.deciding.pledges.add(pledged, (dot, lsn));
+        self.leaders.deciding.pledges.add(Pledged::of(pledge, dot, lsn), (dot, lsn));
     }
 }

@@ -4,7 +4,10 @@
 //! 2. If it never will and the pop was not confirmed, the other core cells say which of them they have [taken](super::takes) too.
 //! 3. The rest go back to the end that they came from, by a write under a token. Only then does the pledge go.
 //!
-//! A drained cell may be retired before a dark ship can be asked. So once it has left a key's range, it leaves all that to an *heir*.
+//! Only a home can take the second step, and a dark ship may be asked days later. So a pledge that lasts is saved as confirmed, or if a
+//! restart has forgotten that, takes that step first. Its cell leaves the key's range only after that.
+//!
+//! A drained cell may then be retired. So it first leaves its pledges to an *heir*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -14,7 +17,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_forward::succession_at;
 use cellmesh_map::{Map, Standing};
-use cellmesh_replica::{Note, Refusal};
+use cellmesh_replica::Note;
 use itertools::Itertools;
 
 use super::doubts::Grounds;
@@ -32,6 +35,10 @@ const PAUSE: Duration = Duration::from_millis(500);
 const CALL_PAUSE: Duration = Duration::from_secs(5);
 /// The claims of one question.
 const CLAIMS_MAX: usize = 1 << 15;
+/// A pledge *lasts* once it has seen so many rounds.
+const LASTING_ROUNDS: u8 = 3;
+/// So many of those are asked about at a time.
+const EARLY_CASES_MAX: usize = 64;
 /// A bequest takes no further pledge once it is this large.
 const BEQUEST_BYTES: usize = 256 << 10;
 
@@ -41,10 +48,7 @@ pub(crate) struct Returns {
     /// The unanswered questions, each with its cell.
     asked: BTreeMap<usize, (CellId, Question)>,
     asked_count: usize,
-    /// The pledges whose elements no client has been given.
-    orphans: BTreeMap<Ticket, Orphan>,
-    /// The pledges that have been sent to an heir, which may be settling them. Only its retirement frees them for another.
-    heirs: BTreeMap<Ticket, CellId>,
+    cases: BTreeMap<Ticket, Case>,
     due_at: Duration,
     calls_at: Duration,
 }
@@ -59,13 +63,16 @@ enum Question {
     Call,
 }
 
-struct Orphan {
+/// A pledge whose elements are, or may have to be, returned.
+struct Case {
     pledged: Pledged,
     pledge: Pledge,
+    /// Whether it is known that no client has been given them.
+    is_orphan: bool,
     /// The cells that have said which of its elements they have taken, and whether any has taken each.
     heard: BTreeSet<CellId>,
     taken: Vec<bool>,
-    /// Whether its return has been sent, so that the elements are chosen for good.
+    /// Whether the elements to return are chosen for good.
     is_judged: bool,
 }
 
@@ -93,16 +100,12 @@ impl Returns {
         }
         if let Some(map) = view.map.as_ref().filter(|_| is_due || has_news) {
             if is_due {
-                let mut all = pledges.all.lock();
-                let unanswered =
-                    Vec::from_iter(all.iter_mut().filter_map(|(id, it)| it.is_unanswered().then_some(*id)));
-                drop(all);
-                unanswered.into_iter().for_each(|id| self.adopt(executor, id));
-                questions.extend(self.bequeath(executor, map));
+                self.review(executor, now);
+                questions.extend(self.bequeath(executor, map, now));
                 questions.extend(self.ask_origins(executor, map));
                 questions.extend(self.call_homes(executor, map, now));
             }
-            questions.extend(self.advance_orphans(executor, map));
+            questions.extend(self.advance_cases(executor, map));
         }
         let jobs = Vec::from_iter(questions.into_iter().map(|(work, cell, question)| {
             self.asked_count += 1;
@@ -122,34 +125,62 @@ impl Returns {
         Some(self.due_at)
     }
 
-    /// Returns whether an orphan can go on at once.
+    /// Opens the cases that need no word from a client's cell, and saves what is known of the pledges that last.
+    fn review(&mut self, executor: &Executor, now: Now) {
+        let (mut unanswered, mut forgotten, mut sure) = (Vec::new(), Vec::new(), Vec::new());
+        let mut all = executor.leaders.deciding.pledges.all.lock();
+        self.cases.retain(|id, case| case.is_orphan || all.get(id).is_some_and(Pledged::is_forgotten));
+        for (id, pledged) in all.iter_mut() {
+            pledged.round_count = pledged.round_count.saturating_add(1);
+            if pledged.is_unanswered() {
+                unanswered.push(*id);
+            } else if pledged.round_count >= LASTING_ROUNDS && !self.cases.contains_key(id) {
+                forgotten.extend(pledged.is_forgotten().then_some(*id));
+                sure.extend((pledged.is_sure() && !pledged.is_saved_as_sure).then_some(*id));
+            }
+        }
+        drop(all);
+        unanswered.into_iter().for_each(|id| self.open_case(executor, id, true));
+        let room = EARLY_CASES_MAX.saturating_sub(self.cases.values().filter(|it| !it.is_judged).count());
+        forgotten.into_iter().take(room).for_each(|id| self.open_case(executor, id, false));
+        // What is refused now is tried in the next round.
+        sure.into_iter().for_each(|id| drop(executor.save_as_sure(id, None, now)));
+    }
+
+    fn is_orphan(&self, id: &Ticket) -> bool {
+        self.cases.get(id).is_some_and(|case| case.is_orphan)
+    }
+
+    /// Returns whether a case can go on at once.
     fn hear(&mut self, executor: &Executor, (cell, question): (CellId, Question), outcome: Outcome) -> bool {
         match question {
             Question::Fates(ids) => {
                 let fates = ids.into_iter().zip(outcome.into_value::<Vec<Fate>>().unwrap_or_default());
-                let (mut given, count) = (Vec::new(), self.orphans.len());
+                let (mut given, mut orphans) = (Vec::new(), Vec::new());
+                let all = executor.leaders.deciding.pledges.all.lock();
                 for (id, fate) in fates {
                     match fate {
-                        _ if self.heirs.contains_key(&id) => {}
+                        // If it was never given, its cell has died since.
+                        _ if self.is_orphan(&id) || all.get(&id).is_none_or(|it| it.heir.is_some()) => {}
                         Fate::Open => {}
-                        // Its cell has died since, but it was never given.
-                        Fate::Given if self.orphans.contains_key(&id) => {}
                         Fate::Given => given.push(id),
-                        Fate::Orphan => self.adopt(executor, id),
+                        Fate::Orphan => orphans.push(id),
                     }
                 }
+                drop(all);
                 executor.end_pledges(&given, Vec::new());
-                self.orphans.len() > count
+                orphans.iter().for_each(|id| self.open_case(executor, *id, true));
+                !orphans.is_empty()
             }
             Question::Takes(id) => {
-                let (Some(orphan), Ok(Some(taken))) =
-                    (self.orphans.get_mut(&id), outcome.into_value::<Option<Vec<bool>>>())
+                let (Some(case), Ok(Some(taken))) =
+                    (self.cases.get_mut(&id), outcome.into_value::<Option<Vec<bool>>>())
                 else {
                     return false;
                 };
-                if !orphan.is_judged && !orphan.pledged.is_sure() && taken.len() == orphan.taken.len() {
-                    orphan.taken.iter_mut().zip(taken).for_each(|(any, this)| *any |= this);
-                    return orphan.heard.insert(cell);
+                if !case.is_judged && !case.pledged.is_sure() && taken.len() == case.taken.len() {
+                    case.taken.iter_mut().zip(taken).for_each(|(any, this)| *any |= this);
+                    return case.heard.insert(cell);
                 }
                 false
             }
@@ -164,7 +195,6 @@ impl Returns {
                 if outcome.into_value::<()>().is_ok() {
                     probe!("session: a drained leader has handed over its pledges");
                     executor.end_pledges(&ids, Vec::new());
-                    ids.iter().for_each(|id| _ = self.heirs.remove(id));
                 }
                 false
             }
@@ -177,15 +207,16 @@ impl Returns {
         }
     }
 
-    fn adopt(&mut self, executor: &Executor, id: Ticket) {
-        if self.orphans.contains_key(&id) {
+    fn open_case(&mut self, executor: &Executor, id: Ticket, is_orphan: bool) {
+        if let Some(case) = self.cases.get_mut(&id) {
+            case.is_orphan |= is_orphan;
             return;
         }
         let pledged = executor.leaders.deciding.pledges.all.lock().get(&id).cloned();
         match (pledged, executor.read_pledge(id)) {
             (Some(pledged), Ok(Some(pledge))) => {
                 let (heard, taken) = (BTreeSet::new(), vec![false; pledge.elements.len()]);
-                self.orphans.insert(id, Orphan { pledged, pledge, heard, taken, is_judged: false });
+                self.cases.insert(id, Case { pledged, pledge, is_orphan, heard, taken, is_judged: false });
             }
             // It has had a token's life.
             (_, Ok(_)) => executor.end_pledges(&[id], Vec::new()),
@@ -196,39 +227,46 @@ impl Returns {
 
     /// Ends an orphan's pledge, and withdraws its takes of the elements that it has left to others.
     fn end(&mut self, executor: &Executor, id: Ticket) {
-        let Some(Orphan { pledged, pledge, taken, .. }) = self.orphans.remove(&id) else { return };
+        let Some(Case { pledged, pledge, taken, .. }) = self.cases.remove(&id) else { return };
         let left = pledge.elements.iter().zip(taken).filter(|(_, is_taken)| *is_taken);
         executor.end_pledges(&[id], left.map(|(element, _)| take_name(pledged.position, *element, id)).collect());
     }
 
-    /// Sends the next of a drained cell's pledges to their heirs.
-    fn bequeath(&mut self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
+    /// Sends the next of a drained cell's pledges to their heirs, each once its disk says which that is.
+    fn bequeath(&self, executor: &Executor, map: &Map, now: Now) -> Vec<(Work, CellId, Question)> {
         let is_drained = |cell: &CellId| map.cell(cell).is_some_and(|it| it.standing == Standing::Drained);
-        if !is_drained(&executor.cell) {
-            return Vec::new();
-        }
         let is_retired = |cell: &CellId| map.cell(cell).is_none_or(|it| it.is_retired());
-        self.heirs.retain(|_, heir| !is_retired(heir));
         let has_left = |at| map.range_at(at).active_homes().all(|home| *home != executor.cell);
-        let all = executor.leaders.deciding.pledges.all.lock();
-        let due = all.iter().filter(|(id, it)| it.is_sure() && has_left(it.position) && !self.orphans.contains_key(id));
-        let due = Vec::from_iter(due.map(|(id, it)| (*id, it.position)));
+        let is_leaving = is_drained(&executor.cell);
+        let mut all = executor.leaders.deciding.pledges.all.lock();
+        all.values_mut().for_each(|it| _ = it.heir.take_if(|heir| is_retired(heir)));
+        let is_due = |it: &Pledged| it.heir.is_some() || (is_leaving && it.is_sure() && has_left(it.position));
+        let due = all.iter().filter(|(id, it)| is_due(it) && !self.is_orphan(id));
+        let due = Vec::from_iter(due.map(|(id, it)| (*id, it.position, it.heir.clone(), it.lsn)));
         drop(all);
         let mut bequests = BTreeMap::<CellId, (Vec<Ticket>, Vec<Blob>, usize)>::new();
-        for (id, position) in due {
-            let Ok(Some(pledge)) = executor.read_pledge(id) else { continue };
-            // A ship calls the homes that its key had at the pop.
-            let mut homes = pledge.grounds.iter().flat_map(Grounds::homes).chain(succession_at(map, position));
-            let fit = homes.find(|home| !is_drained(home) && !is_retired(home));
-            let Some(heir) = self.heirs.get(&id).or(fit).cloned() else { continue };
+        for (id, position, heir, _) in due.into_iter().filter(|(.., lsn)| *lsn <= executor.replica.synced()) {
+            let Ok(pledge) = executor.read_pledge(id) else { continue };
+            let Some(pledge) = pledge else {
+                // It has had a token's life.
+                executor.end_pledges(&[id], Vec::new());
+                continue;
+            };
+            let Some(heir) = heir else {
+                // A ship calls the homes that its key had at the pop.
+                let mut homes = pledge.grounds.iter().flat_map(Grounds::homes).chain(succession_at(map, position));
+                if let Some(heir) = homes.find(|home| !is_drained(home) && !is_retired(home)) {
+                    drop(executor.save_as_sure(id, Some(heir.clone()), now));
+                }
+                continue;
+            };
             let is_busy = self.asked.values().any(|(cell, it)| *cell == heir && matches!(it, Question::Bequest(_)));
             if !is_busy && bequests.get(&heir).is_none_or(|(.., bytes)| *bytes < BEQUEST_BYTES) {
                 let value = Blob::from(postcard::to_stdvec(&pledge).expect("a pledge is plain data"));
-                let (ids, values, bytes) = bequests.entry(heir.clone()).or_default();
+                let (ids, values, bytes) = bequests.entry(heir).or_default();
                 *bytes += value.len();
                 ids.push(id);
                 values.push(value);
-                self.heirs.insert(id, heir);
             }
         }
         let ask = |(heir, (ids, values, _))| (Work::Pledges(values), heir, Question::Bequest(ids));
@@ -239,9 +277,9 @@ impl Returns {
         let busy = self.asked.values().filter(|(_, it)| matches!(it, Question::Fates(_))).map(|(cell, _)| cell);
         let (busy, view) = (BTreeSet::from_iter(busy), executor.view.load());
         let (mut by_origin, mut gone) = (BTreeMap::<CellId, Vec<_>>::new(), Vec::new());
-        for (id, Pledged { origin, claim, .. }) in &*executor.leaders.deciding.pledges.all.lock() {
+        for (id, Pledged { origin, claim, heir, .. }) in &*executor.leaders.deciding.pledges.all.lock() {
             match map.cell(origin) {
-                _ if busy.contains(origin) || self.orphans.contains_key(id) || self.heirs.contains_key(id) => {}
+                _ if busy.contains(origin) || self.is_orphan(id) || heir.is_some() => {}
                 Some(cell) if cell.is_retired() => gone.push(*id),
                 // No field cell can be dialed.
                 cell if cell.is_some_and(|it| it.is_core())
@@ -272,27 +310,26 @@ impl Returns {
     }
 
     /// The latest pop is undone first, so that the elements come to stand in their old order.
-    fn advance_orphans(&mut self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
+    fn advance_cases(&mut self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
         let (mut questions, mut ended) = (Vec::new(), Vec::new());
         let is_asked = |question: Question, cell: Option<&CellId>| {
             self.asked.values().any(|(its, it)| *it == question && cell.is_none_or(|cell| cell == its))
         };
-        for (&id, orphan) in self.orphans.iter_mut().sorted_by_key(|(_, it)| it.pledged.dot).rev() {
-            let Pledged { position, dot, lsn, .. } = orphan.pledged;
+        for (&id, case) in self.cases.iter_mut().sorted_by_key(|(_, it)| it.pledged.dot).rev() {
+            let Pledged { position, dot, lsn, .. } = case.pledged;
             if lsn > executor.replica.synced() || is_asked(Question::Return(id), None) {
                 continue;
             }
-            let grounds = orphan.pledge.grounds.as_ref().filter(|_| !orphan.is_judged && !orphan.pledged.is_sure());
+            let grounds = case.pledge.grounds.as_ref().filter(|_| !case.is_judged && !case.pledged.is_sure());
             if let Some((grounds, pop)) = grounds.and_then(|it| Some((it, it.writes(|_| Some(dot)).pop()?))) {
                 let witnesses = executor.witnesses(map, grounds, std::slice::from_ref(&pop));
                 if witnesses.is_none() {
-                    orphan.taken.fill(true);
+                    case.taken.fill(true);
                 }
-                let unheard = &witnesses.unwrap_or_default() - &orphan.heard;
-                if !unheard.is_empty() && orphan.taken.contains(&false) {
+                let unheard = &witnesses.unwrap_or_default() - &case.heard;
+                if !unheard.is_empty() && case.taken.contains(&false) {
                     for cell in unheard.into_iter().filter(|cell| !is_asked(Question::Takes(id), Some(cell))) {
-                        let (disk, pop, elements) =
-                            (grounds.disk_of(&cell), pop.clone(), orphan.pledge.elements.clone());
+                        let (disk, pop, elements) = (grounds.disk_of(&cell), pop.clone(), case.pledge.elements.clone());
                         questions.push((
                             Work::Takes(Elements { disk, pop, elements }.into()),
                             cell,
@@ -302,11 +339,18 @@ impl Returns {
                     continue;
                 }
             }
-            orphan.is_judged = true;
+            case.is_judged = true;
+            if !case.is_orphan {
+                probe!("session: the homes judge a pledge of an earlier run");
+                let mut all = executor.leaders.deciding.pledges.all.lock();
+                all.entry(id)
+                    .and_modify(|it| if case.taken.contains(&true) { it.has_rival = true } else { it.clear() });
+                continue;
+            }
             let is_served = executor.view.load().serves(position);
             let home = if is_served { Some(&executor.cell) } else { succession_at(map, position).first().copied() };
-            match orphan.taken.contains(&false) {
-                true => questions.extend(home.map(|home| (orphan.undoing(id), home.clone(), Question::Return(id)))),
+            match case.taken.contains(&false) {
+                true => questions.extend(home.map(|home| (case.undoing(id), home.clone(), Question::Return(id)))),
                 false => ended.push(id),
             }
         }
@@ -315,7 +359,7 @@ impl Returns {
     }
 }
 
-impl Orphan {
+impl Case {
     /// The write that puts back what nobody else has taken. No client can give its token, since that has no user.
     fn undoing(&self, id: Ticket) -> Work {
         let commands = self.pledge.undoing.commands().zip(&self.taken).rev().filter(|(_, is_taken)| !**is_taken);
@@ -328,10 +372,6 @@ impl Orphan {
 }
 
 impl Executor {
-    fn read_pledge(&self, id: Ticket) -> Result<Option<Pledge>, Refusal> {
-        self.replica.note(&pledge_name(id))?.map(|value| self.tokens.value_of(&value)).transpose()
-    }
-
     /// Deletes these pledges, and other notes with them.
     fn end_pledges(&self, ids: &[Ticket], others: Vec<Blob>) {
         if ids.is_empty() {

@@ -248,7 +248,7 @@ fn an_element_goes_back_though_its_leader_is_drained_and_retired_while_its_ship_
     }
 }
 
-/// For these two, see `journal/bugs/returns-1-a-pledge-stays-with-its-leader.md`.
+/// A known bug: see `journal/bugs/returns-1-a-pledge-stays-with-its-leader.md`.
 #[test]
 #[should_panic(expected = "an element is lost")]
 fn an_element_goes_back_though_its_leader_loses_its_disk() {
@@ -259,7 +259,6 @@ fn an_element_goes_back_though_its_leader_loses_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "an element is lost")]
 fn an_element_goes_back_though_its_leader_has_restarted_and_ceased_to_be_a_home() {
     let (mut world, [first, second]) = lose_answer_to_the_dark(2);
     world.reboot(first);
@@ -269,6 +268,97 @@ fn an_element_goes_back_though_its_leader_has_restarted_and_ceased_to_be_a_home(
     world.cut(FIELD, &[]);
     world.pass(SECOND * 30);
     assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "an element is lost");
+}
+
+fn is_home(world: &World, cell: &str) -> bool {
+    world.sim.map.range_at(cellmesh_crdt::Position::of(b"{q}")).member(&cell.into()).is_some()
+}
+
+/// Starts a core cell that was killed. The field cell stays dark.
+fn start_in_the_dark(world: &mut World, cell: &str) {
+    world.start_meshed_apart(cell, &[]);
+    world.cut(FIELD, &CORES);
+    world.pass(SECOND * 15);
+}
+
+#[test]
+fn an_element_goes_back_though_its_leader_is_replaced_while_it_is_down() {
+    let (mut world, [first, second]) = lose_answer_to_the_dark(2);
+    world.crash(first);
+    let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
+    world.command(Change::Move { slot, from: first.into(), to });
+    world.pass(SECOND * 90);
+    start_in_the_dark(&mut world, first);
+    world.cut(FIELD, &[]);
+    world.pass(SECOND * 30);
+    assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]");
+}
+
+#[test]
+fn an_uncopied_pop_of_a_leader_that_is_replaced_while_it_is_down_gives_back_what_the_next_has_not_taken() {
+    for (rival, left) in [("LPOP {q}", "[b c d]"), ("RPOP {q}", "[a b c]")] {
+        let mut world = World::meshed(2);
+        let [first, second] = homes_of(&world, "{q}");
+        assert_eq!(world.run_at(FIELD, LIST), "5; old");
+        world.pass(SECOND);
+        lose_uncopied(&mut world, first, "BLMPOP 0 1 {q} LEFT COUNT 2");
+        world.cut(FIELD, &CORES);
+        let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
+        world.command(Change::Move { slot, from: first.into(), to });
+        world.pass(SECOND * 90);
+        assert!(!world.run_at(second, rival).starts_with('-'));
+        start_in_the_dark(&mut world, first);
+        assert!(!is_home(&world, first), "the move waits for the ship");
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), left);
+    }
+}
+
+#[test]
+fn a_drain_ends_only_once_the_pledges_have_an_heir() {
+    for delay_ms in [0, 150, 300, 450] {
+        let (mut world, [first, second]) = lose_answer_to_the_dark(2);
+        let (slot, to) = (world.slot_of("{q}"), core_besides([first, second]).into());
+        world.pass(Duration::from_millis(delay_ms));
+        world.command(Change::Drain(first.into()));
+        world.command(Change::Move { slot, from: first.into(), to });
+        while is_home(&world, first) {
+            world.step();
+        }
+        world.crash(first);
+        world.command(Change::Retire(first.into()));
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn an_element_goes_back_once_though_its_drained_leader_crashes_and_its_heir_is_replaced_too() {
+    for is_back in [true, false] {
+        let (mut world, [first, _]) = lose_answer_to_the_dark(1);
+        world.command(Change::Drain(first.into()));
+        let find_heir = |world: &World| CORES.into_iter().find(|cell| *cell != first && pledge_count(world, cell) > 0);
+        while find_heir(&world).is_none() {
+            world.step();
+        }
+        world.pause(first, SECOND);
+        world.pass(SECOND / 10);
+        assert!(pledge_count(&world, first) > 0);
+        world.crash(first);
+        let heir = find_heir(&world).unwrap();
+        let (slot, other) = (world.slot_of("{q}"), core_besides([first, heir]));
+        world.command(Change::Move { slot, from: heir.into(), to: other.into() });
+        world.pass(SECOND * 90);
+        match is_back {
+            true => start_in_the_dark(&mut world, first),
+            false => world.command(Change::Retire(first.into())),
+        }
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 60);
+        assert_eq!(world.run_at(other, "LRANGE {q} 0 -1"), "[a b c d]");
+    }
 }
 
 #[test]
