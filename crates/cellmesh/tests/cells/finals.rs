@@ -228,16 +228,17 @@ async fn couriers_moves_and_backups_carry_it_and_an_undelete_ends_it() -> Result
     cluster.relay.heal();
     wait_for_listing(&cluster, heir, "{east}order", &["field-1: =delayed"]).await?;
 
-    cluster.relay.isolate(SHIP, Cut::Reset);
-    cluster.restore(SHIP, &old_disk).await?;
-    cluster.wait_for_reply(SHIP, "GET {east}order", "packed").await?;
-    write(&cluster, SHIP, "EDGE.ADD {east}roads a b 3").await?;
     // `undelete` goes by the fleet's rows, which trail the links.
     let shows_darkness = async |expected: bool| {
         let fleet = cluster.run(heir, "MESH FLEET").await?;
         ensure!(fleet.contains(r#""dark""#) == expected, "{fleet}");
         Ok(())
     };
+    cluster.wait_for("the fleet to show the end of the first cut", || shows_darkness(false)).await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    cluster.restore(SHIP, &old_disk).await?;
+    cluster.wait_for_reply(SHIP, "GET {east}order", "packed").await?;
+    write(&cluster, SHIP, "EDGE.ADD {east}roads a b 3").await?;
     cluster.wait_for("the fleet to show the cut", || shows_darkness(true)).await?;
     cluster.relay.heal();
     cluster.wait_for("the fleet to show no dark cell", || shows_darkness(false)).await?;

@@ -147,8 +147,10 @@ mod tests {
         assert_eq!(timeout(FRESH_TIME, names.resolve(NAME)).await.unwrap().unwrap(), [old]);
         assert_eq!(asked.try_iter().count(), 1);
 
+        // After the answer, this would begin another lookup, which gets none.
+        let mut lookup = names.begin_lookup(NAME);
         answer.send(vec![new]).unwrap();
-        names.begin_lookup(NAME).wait_for(|it| !it.is_under_way).await.unwrap();
+        lookup.wait_for(|it| !it.is_under_way).await.unwrap();
         assert_eq!(names.resolve(NAME).await.unwrap(), [new, old]);
         names.note_working(NAME, new);
         assert_eq!(names.resolve(NAME).await.unwrap(), [new]);
