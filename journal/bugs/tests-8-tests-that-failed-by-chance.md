@@ -1,4 +1,6 @@
-# tests-8: "the voters keep talking"
+# tests-8: tests that failed by chance
+
+## "The voters keep talking"
 
 **A wrong test, now replaced. Found by** CI, in `heirs::a_replaced_voter_that_returns_has_no_vote_and_falls_silent`.
 
@@ -8,3 +10,14 @@ So this test failed whenever the last change had yet to reach one follower, thou
 The voters do not talk on. In 120 runs, 24 at once on five cores, 24 had one or two more calls, and all were silent after those.
 
 It now counts from the start of the wait, and allows under 100 calls and five tries of 3 s. Before, the small clusters could talk for hundreds of calls, and for any time.
+
+## A test of names that hung
+
+**A wrong test, now mended. Found by** running the tests that use real time over and over, 12 at once on five busy cores. It hung in the fifth round.
+
+`names::tests::a_silent_name_server_…` gave the late answer, and then called `begin_lookup` only to follow the lookup. If the resolver's thread had taken the answer by then, that began a second lookup, which nobody answered.
+The stacks showed such a thread waiting. The test now follows the lookup before it answers.
+
+## By reading
+
+`finals::couriers_moves_…` waited for the fleet to show its second cut, but the row of the first cut could pass for that. It now first waits until that row has gone.
