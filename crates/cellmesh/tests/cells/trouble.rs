@@ -117,23 +117,18 @@ async fn map_can_change_goes_by_links_and_by_voters_that_wait_at_their_start() -
     map_can_change(&cluster, "core-2", true).await
 }
 
-/// A known bug: see `journal/vitals-and-heirs.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the full voters still count")]
-async fn the_map_cannot_change_once_most_voters_have_no_byte_free() {
-    let fill_two = async || {
-        let cluster = Cluster::provision(plan(3, 0)).await?;
-        let disks = [give_disk(&cluster, "core-2", 96).await?, give_disk(&cluster, "core-3", 96).await?];
-        cluster.serve_all().await?;
-        // The next change would show them up, so none may be due.
-        cluster.change_map("core-1", "MESH BALANCE OFF").await?;
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        disks.iter().for_each(|(_, filler)| _ = fs::write(filler, vec![0; 96 << 20]));
-        row_says(&cluster, "core-1", "core-3", |row| row["writable"] == false).await?;
-        anyhow::Ok((cluster, disks))
-    };
-    let (cluster, _disks) = fill_two().await.unwrap();
-    map_can_change(&cluster, "core-1", false).await.expect("the full voters still count");
+async fn the_map_cannot_change_once_most_voters_have_no_byte_free() -> Result<()> {
+    let cluster = Cluster::provision(plan(3, 0)).await?;
+    let disks = [give_disk(&cluster, "core-2", 96).await?, give_disk(&cluster, "core-3", 96).await?];
+    cluster.serve_all().await?;
+    // The next change would show them up, so none may be due.
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    disks.iter().for_each(|(_, filler)| _ = fs::write(filler, vec![0; 96 << 20]));
+    map_can_change(&cluster, "core-1", false).await.context("the full voters still count")?;
+    disks.iter().try_for_each(|(_, filler)| fs::remove_file(filler))?;
+    map_can_change(&cluster, "core-1", true).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -247,7 +242,8 @@ async fn a_truck_whose_writes_have_arrived_is_not_stalled_with_its_ship() -> Res
     Ok(())
 }
 
-async fn truck_behind_a_quota() -> Result<Cluster> {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truck_is_stalled_by_its_ships_quota() -> Result<()> {
     let truck = CellPlan { neighbors: vec!["field-1".into()], ..CellPlan::field("truck", ["{truck}"]) };
     let cluster = Cluster::start(plan(1, 1).with(truck)).await?;
     cluster.relay.separate("truck", "core-1", Cut::Reset);
@@ -255,24 +251,7 @@ async fn truck_behind_a_quota() -> Result<Cluster> {
     cluster.change_map("core-1", "MESH LIMIT field-1 DAILY 1MB").await?;
     status_says(&cluster, "field-1", json!({"at_quota": true})).await?;
     cluster.run("truck", "SET {truck}late 1").await?;
-    row_says(&cluster, "core-1", "truck", |row| row["stalled_seconds"].as_u64() > Some(0)).await?;
-    Ok(cluster)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_core_shows_a_truck_as_stalled_by_its_ships_quota() -> Result<()> {
-    let cluster = truck_behind_a_quota().await?;
-    cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await?;
-    row_says(&cluster, "core-1", "truck", |row| row["stalled_seconds"] == 0).await
-}
-
-/// A known bug: see `journal/vitals-and-heirs.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the truck takes itself for dark")]
-async fn and_so_does_that_truck() {
-    let cluster = truck_behind_a_quota().await.unwrap();
-    let own = row_of(&cluster, "truck", "truck").await.unwrap().unwrap();
-    assert!(own["stalled_seconds"].as_u64() > Some(0), "the truck takes itself for dark");
+    stalls_until(&cluster, "core-1", "truck", async || cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

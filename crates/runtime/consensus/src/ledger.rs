@@ -110,6 +110,7 @@ pub struct Ledger {
     saved: Mutex<Arc<Saved>>,
     waiting: Mutex<Vec<Waiting>>,
     closed: AtomicBool,
+    has_failed: AtomicBool,
     /// When this life last began to save a vote, for itself or another.
     pub voted_at: Mutex<Option<Instant>>,
 }
@@ -125,6 +126,7 @@ impl Ledger {
             saved: Mutex::new(Arc::new(saved)),
             waiting: Mutex::default(),
             closed: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
             voted_at: Mutex::new(None),
         })
     }
@@ -140,6 +142,11 @@ impl Ledger {
 
     pub fn is_closed(&self) -> bool {
         self.closed.load(Ordering::SeqCst)
+    }
+
+    /// Whether its last write was refused.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::SeqCst)
     }
 
     /// The ledger of the next life. It waits for a write that is under way.
@@ -178,6 +185,7 @@ impl Ledger {
             true => Err(io::Error::other("the Raft node has started over")),
             false => saved.write(&file).map(|()| *self.saved.lock() = Arc::new(saved)),
         };
+        self.has_failed.store(written.is_err(), Ordering::SeqCst);
         for caller in callers {
             caller
                 .send(written.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string())))

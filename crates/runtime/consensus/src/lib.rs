@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
@@ -94,8 +95,21 @@ impl Consensus {
     /// If this cell votes just now: the voters of which it needs a majority, in two sets while those are changing.
     pub fn electorate(&self) -> Vec<Vec<CellId>> {
         let greeting = self.node.greeting();
-        let sets = greeting.voters.iter().filter(|_| greeting.is_voter() && self.node.raft().is_some());
+        let votes = greeting.is_voter() && self.node.raft().is_some() && !self.node.ledger().has_failed();
+        let sets = greeting.voters.iter().filter(|_| votes);
         sets.map(|set| set.iter().map(|id| id.cell.clone()).collect()).collect()
+    }
+
+    /// The generation, term and index at which this cell's log ends. It votes for no cell whose log ends earlier.
+    pub fn log_end(&self) -> [u64; 3] {
+        let (group, last) = machine::log_end(&self.node.ledger().saved());
+        let (term, index) = last.map(|last| (last.leader_id.term, last.index)).unwrap_or_default();
+        [group.map_or(0, |group| group.generation), term, index]
+    }
+
+    /// Has a voter find out whether its disk still takes a vote. Until it does, the [electorate](Self::electorate) is empty.
+    pub fn doubt_disk(&self) {
+        self.node.doubts_disk.store(true, Ordering::Relaxed);
     }
 
     /// Has the voters make a change, and returns the map's version after it. A retry inside may apply it twice.

@@ -40,6 +40,8 @@ pub struct Node {
     pub started_at: Instant,
     /// Whether it has said that it waits for an operator.
     pub has_warned: AtomicBool,
+    /// Whether the duties should try a write, since the disk has refused others.
+    pub doubts_disk: AtomicBool,
     /// Keeps the duties from taking an operator's half-founded group for a failed one.
     pub founding: tokio::sync::Mutex<()>,
     /// What the logs of the group that this cell last replaced led to.
@@ -77,6 +79,7 @@ impl Node {
             started_at: Instant::now(),
             founding: tokio::sync::Mutex::new(()),
             has_warned: AtomicBool::new(false),
+            doubts_disk: AtomicBool::new(false),
             inherited: Mutex::default(),
             transport,
             life,

@@ -53,12 +53,17 @@ impl Checkups {
 
     fn take(&self, progress: &mut Progress) -> Checkup {
         let view = self.mesh.view().borrow().clone();
+        let (is_writable, consensus) = (self.storage.replica().health().is_ok(), self.mesh.consensus());
+        consensus.filter(|_| !is_writable).inspect(|consensus| consensus.doubt_disk());
+        let electorate = consensus.map(|consensus| consensus.electorate()).unwrap_or_default();
+        let log_end = consensus.filter(|_| !electorate.is_empty()).map(|consensus| consensus.log_end());
         Checkup {
-            is_writable: self.storage.replica().health().is_ok(),
+            is_writable,
             disk_free_bytes: disk_free_bytes(&self.data_path),
             is_stuck: self.is_stuck(progress, &view),
             unserved: if self.tier == Tier::Core { unserved(&view) } else { Vec::new() },
-            electorate: self.mesh.consensus().map(|consensus| consensus.electorate()).unwrap_or_default(),
+            electorate,
+            log_end,
         }
     }
 

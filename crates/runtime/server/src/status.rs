@@ -113,7 +113,9 @@ impl Host for CellHost {
         let syncs = self.syncer.status();
         own.backlog_bytes = self.backlog_bytes(syncs.values());
         own.has_unsent_writes |= syncs.iter().any(|(cell, sync)| is_core(cell) && sync.outgoing.bytes > 0);
-        if !view.linked.iter().any(is_core) && (view.linked.is_empty() || !self.mesh.is_attached()) {
+        // A ship at its quota carries no writes, but the core hears of its neighbours all the same.
+        let is_heard_by = |cell| is_core(cell) || shown.vitals.get(cell).is_some_and(|it| it.has_link_to_core);
+        if !view.linked.iter().any(is_heard_by) && (view.linked.is_empty() || !self.mesh.is_attached()) {
             (own.is_linked, own.heard_ms) = (false, Some(self.clock.now().unix_ms));
         }
         fleet

@@ -54,6 +54,8 @@ pub struct Checkup {
     pub unserved: Vec<Position>,
     /// The same.
     pub electorate: Vec<Vec<CellId>>,
+    /// The same.
+    pub log_end: Option<[u64; 3]>,
 }
 
 impl Fact for Reading {
@@ -65,6 +67,11 @@ impl Fact for Reading {
 }
 
 impl Vitals {
+    /// Only the core's own table needs these, and a stolen cell could make up any number.
+    fn forget_core_duties(&mut self) {
+        (self.unserved, self.electorate, self.log_end) = Default::default();
+    }
+
     /// Whether the two differ at most in their figures.
     fn is_like(&self, other: &Self) -> bool {
         let Self { disk_free_bytes, stalled_seconds, .. } = *self;
@@ -144,8 +151,7 @@ impl Readings {
         }
         let heard = &mut self.talks.entry(from.clone()).or_default().heard;
         for (cell, mut reading) in rows {
-            // Only the core's own table needs these, and a stolen cell could make up any number.
-            (reading.vitals.unserved, reading.vitals.electorate) = Default::default();
+            reading.vitals.forget_core_duties();
             if cell == *from || map.is_some_and(|map| map.cell(&cell).is_some()) {
                 heard.insert(cell, reading);
             }
@@ -178,7 +184,7 @@ impl Readings {
 
     fn take_own_reading(&mut self, around: &Surroundings) {
         let (now, stalled) = (around.now.uptime, self.stalled_time(around));
-        let Some(Checkup { is_writable, disk_free_bytes, unserved, electorate, .. }) = self.checkup.clone() else {
+        let Some(Checkup { is_writable, disk_free_bytes, unserved, electorate, log_end, .. }) = self.checkup.clone() else {
             return;
         };
         let vitals = Vitals {
@@ -189,6 +195,7 @@ impl Readings {
             has_link_to_core: !around.own.is_core() && around.peers.values().any(|peer| peer.tier == Tier::Core),
             unserved,
             electorate,
+            log_end,
         };
         self.figures_at = stalled.map(|_| now + STALL_MIN);
         match &self.own {
@@ -271,7 +278,7 @@ impl Readings {
         for (cell, reading) in others.iter().chain([around.own.name()]).filter_map(|it| Some((it, self.table.get(it)?)))
         {
             let mut reading = reading.clone();
-            (reading.vitals.unserved, reading.vitals.electorate) = Default::default();
+            reading.vitals.forget_core_duties();
             let is_told = |told: &Reading| match is_in_use {
                 true => told.run == reading.run && told.vitals.is_near(&reading.vitals, step_bytes),
                 false => told.vitals.is_like(&reading.vitals),

@@ -67,6 +67,8 @@ pub struct Vitals {
     pub unserved: Vec<Position>,
     /// If it votes just now: the voters of which it needs a majority, in two sets while those are changing.
     pub electorate: Vec<Vec<CellId>>,
+    /// If it votes just now: where its log ends. It votes for no cell whose log ends earlier.
+    pub log_end: Option<[u64; 3]>,
 }
 
 /// One cell's vitals at one time. Of two, the greater is the later.
