@@ -79,6 +79,8 @@ pub(crate) enum Note {
     Gift(Receipts),
     /// The answer to that. My disk has the frame's `upto` of the key.
     Taken,
+    /// From protocol 8 on, between neighbours: a [`Self::State`], and the writes of the frame's `upto` that may touch the key.
+    Bounded(Vector, Receipts, Vector),
 }
 
 /// A part of a list on the wire.

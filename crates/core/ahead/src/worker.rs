@@ -66,7 +66,7 @@ impl Channel {
         if !keys.is_empty() {
             let states = keys.iter().filter(|said| matches!(said.note, Note::State(..) | Note::Gift(_)));
             self.stream.vouch_for(states.map(|said| &said.frame), to.link, &ahead.overlay.replica);
-            let (notes, frames) = keys.into_iter().map(|Said { note, frame }| (note, frame)).unzip();
+            let (notes, frames) = keys.into_iter().map(|said| said.for_wire(to, ahead)).unzip();
             self.send(&Message::Keys(notes), frames, ahead);
         }
     }

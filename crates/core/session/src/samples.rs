@@ -4,6 +4,7 @@ use cellmesh_crdt::Position;
 use cellmesh_samples::Samples;
 use cellmesh_types::KeyCopy;
 
+use crate::commands::far_homes;
 use crate::notify;
 use crate::wire::{
     Account, ChangesPage, Consent, Fate, Found, Grant, Held, Holding, Noticed, Page, Recalled, Rivalry, Walks, Work,
@@ -21,6 +22,8 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<KeyCopy>>("copies")
         .message::<Option<Position>>("median")
         .message::<Vec<Holding>>("holdings")
+        .message::<far_homes::Question>("far-homes")
+        .message::<far_homes::Holders>("far-holders")
         .message::<Vec<Option<Consent>>>("consents")
         .message::<Vec<Noticed>>("noticed")
         .message::<cellmesh_replica::Carbon>("carbon")

@@ -651,6 +651,11 @@ impl LinkSync {
         self.config.is_to_holder
     }
 
+    /// Whether it joins two field cells.
+    pub fn is_in_field(&self) -> bool {
+        !self.is_uplink() && !self.is_to_holder() && !self.is_in_core()
+    }
+
     /// Whether it joins two core cells.
     pub fn is_in_core(&self) -> bool {
         self.config.is_in_core

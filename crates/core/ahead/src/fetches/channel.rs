@@ -170,13 +170,16 @@ impl Fetcher {
         now: Now,
     ) -> Result<(), Error> {
         carried.take_vouchers(from.link, &ahead.overlay.replica);
-        if matches!(note, Note::State(..) | Note::Gift(_)) {
+        if matches!(note, Note::State(..) | Note::Bounded(..) | Note::Gift(_)) {
             carried.check_rounds(from.link, &ahead.overlay.replica)?;
         }
         match note {
             Note::Gift(receipts) => self.gifts.take((carried, receipts), from, ahead, now)?,
             Note::Taken => self.gifts.handle_answer(carried, ahead),
-            note => self.receive_fetch((note, carried), from, ahead, now)?,
+            Note::Bounded(more, receipts, changes) => {
+                self.receive_fetch((Note::State(more, receipts), carried), Some(changes), from, ahead, now)?
+            }
+            note => self.receive_fetch((note, carried), None, from, ahead, now)?,
         }
         Ok(())
     }
@@ -184,6 +187,7 @@ impl Fetcher {
     fn receive_fetch(
         &mut self,
         (note, carried): (Note, Carried),
+        changes: Option<Vector>,
         from: &Neighbor,
         ahead: &ReadAhead,
         now: Now,
@@ -208,7 +212,7 @@ impl Fetcher {
                 ahead.wants.lock().withdraw_peer(&name, from.id);
                 return Ok(());
             }
-            Note::Gift(_) | Note::Taken => return Ok(()),
+            Note::Gift(_) | Note::Taken | Note::Bounded(..) => return Ok(()),
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
             Note::State(..) if !is_vouched => {
@@ -228,8 +232,13 @@ impl Fetcher {
                 {
                     Vector::default()
                 } else {
-                    match ahead.overlay.absorb(&Fetched::new(key.clone(), base.clone(), upto, units), now) {
-                        Ok(true) => news.join(&more),
+                    let fetched = Fetched::new(key.clone(), base.clone(), upto, units);
+                    match ahead.overlay.absorb(&fetched, now) {
+                        Ok(true) => {
+                            let changes = changes.filter(|_| from.link.is_in_field());
+                            changes.inspect(|changes| replica.note_bound(&key, &fetched.frame.upto, changes));
+                            news.join(&more)
+                        }
                         Ok(false) => {
                             self.ask_for_frames(&key);
                             return Ok(());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Position, Spans, Vector, probe};
 use cellmesh_sync::fetch;
 
@@ -41,6 +42,20 @@ impl Said {
     /// `base` has all the versions that the answer reckons with.
     fn same(key: &Blob, base: &Vector, shown: &Vector) -> Self {
         Self { note: Note::Same, frame: Frame { upto: base.join(shown), ..bare(key.clone(), base.clone()) } }
+    }
+
+    /// A neighbour also hears which writes have changed the key, so that it can tell when that is sent.
+    pub fn for_wire(self, to: &Neighbor, ahead: &ReadAhead) -> (Note, Frame) {
+        let (Self { note, frame }, replica) = (self, &ahead.overlay.replica);
+        match note {
+            Note::State(more, receipts) if to.link.is_in_field() && replica.follows_unsent() && replica.allows(V8) => {
+                let (delta, fetched) = (&frame.keys[0], ahead.overlay.upto(&frame.keys[0].key));
+                let live = versions(&delta.units).map(|version| version.dot).collect();
+                let changes = replica.bound_changes(&delta.key, (&live, &fetched)).meet(&frame.upto);
+                (Note::Bounded(more, receipts, changes), frame)
+            }
+            note => (note, frame),
+        }
     }
 
     /// About what it takes on the link. Most content compresses to half.

@@ -6,6 +6,7 @@
 //!
 //! A version that was replaced needs no look. A home that has the write which replaced it has seen it too.
 
+mod bounds;
 mod homed;
 mod large;
 mod naming;
@@ -29,6 +30,8 @@ use crate::{KeyPage, Positions, Refusal, Replica, Snapshot};
 pub(crate) struct Unsent {
     hearing: Mutex<Hearing>,
     cleared: Mutex<large::Cleared>,
+    /// It is locked before the hearing.
+    bounds: Mutex<bounds::Bounds>,
     /// A core cell has none. It is locked before any key.
     pub removals: Mutex<Option<UnsentRemovals>>,
 }

@@ -4,6 +4,7 @@ pub(crate) mod acl;
 pub(crate) mod changes;
 mod client;
 mod cluster;
+pub(crate) mod far_homes;
 mod fleet;
 mod flush;
 mod info;

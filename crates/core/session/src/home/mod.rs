@@ -36,7 +36,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::changes::has_kept_replicas;
-use crate::commands::{Builtin, MapCommand, acl, propose, voters};
+use crate::commands::{far_homes, Builtin, MapCommand, acl, propose, voters};
 use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
@@ -484,6 +484,10 @@ impl Home {
             Work::Change(args) if is_trusted && relay::is_asked(args) => {
                 let service = self.service.clone();
                 return self.answer_later(run.number, || relay::pass_on(args, &service, now.uptime));
+            }
+            Work::Change(args) if executor.is_field() && far_homes::is_asked(args) => {
+                let service = self.service.clone();
+                return self.answer_later(run.number, || far_homes::pass_on(args, &service, now.uptime));
             }
             Work::Change(args) if !executor.is_field() => {
                 let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();

@@ -432,9 +432,7 @@ fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     assert_eq!(answers, ("11".into(), (vec!["{own}set".into()], true)), "other keys have lost their ticks");
 }
 
-/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
 #[test]
-#[should_panic(expected = "the fetched key waits for other writes")]
 fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_writes() {
     let mut world = convoy();
     darken(&mut world, &CONVOY);
@@ -448,15 +446,38 @@ fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_
     world.pass(2 * PER_LINK);
     assert_eq!(sent(&mut world, "truck", "{own}note"), "1");
     assert_eq!(sent(&mut world, FIELD, "{own}note"), "1", "the fetched key waits for other writes");
+    world.reboot(FIELD);
+    assert_eq!(sent(&mut world, FIELD, "{own}note"), "1");
 }
 
-/// A known bug: see `journal/bugs/sent-2-homes-beyond-neighbours-count-as-one.md`.
 #[test]
-#[should_panic(expected = "too few homes are counted")]
+fn a_fetched_key_is_unsent_until_a_home_has_its_removals_too() {
+    let mut world = convoy();
+    darken(&mut world, &CONVOY);
+    hold_all_frames(&mut world);
+    world.run_at("mule", "SADD {own}early a b; SADD {own}late a b; SREM {own}early b");
+    carry(&mut world, "mule", "a");
+    carry(&mut world, "a", "mule");
+    world.run_at("mule", "SREM {own}late b");
+    world.pass(20 * SECOND);
+    assert_eq!(world.run_at(FIELD, "MESH READS STRICT; SMEMBERS {own}early; SMEMBERS {own}late"), "OK; [a]; [a]");
+    world.pass(3 * PER_LINK);
+    assert_eq!(CONVOY.map(|cell| sent(&mut world, cell, "{own}early {own}late")), ["10"; 3]);
+    assert_eq!(listed(&mut world, FIELD), "{own}late");
+}
+
+#[test]
 fn wait_core_counts_each_home_that_lies_beyond_a_neighbour() {
     let mut world = convoy();
     darken(&mut world, &[FIELD]);
     assert_eq!(world.run_at(FIELD, "SET {own}k 1; WAIT 3 15000 CORE"), "OK; 3", "too few homes are counted");
+    darken(&mut world, &CONVOY[..2]);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 2; WAIT 3 15000 OWN CORE"), "OK; 3");
+    world.crash("c");
+    world.pass(15 * SECOND);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 3; WAIT 3 10000 CORE"), "OK; 2");
+    darken(&mut world, &CONVOY);
+    assert_eq!(world.run_at(FIELD, "SET {own}k 4; WAIT 1 10000 CORE"), "OK; 0");
 }
 
 #[test]
