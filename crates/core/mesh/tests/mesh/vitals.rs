@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cellmesh_mesh::{Checkup, Vitals};
 use cellmesh_sim::SimLane;
+use itertools::Itertools;
 
 use crate::retiring::truck_behind_a_ship;
 use crate::world::{World, field};
@@ -90,4 +91,22 @@ fn a_stall_counts_while_the_cell_is_heard_and_through_a_short_darkness() {
     }
     check(&mut world, "ship", with_free(GIB));
     assert_eq!(after(&mut world, 3), 0);
+}
+
+#[test]
+fn the_map_cannot_change_while_only_a_voter_that_is_behind_reaches_a_majority() {
+    let (mut world, voters) = (World::new(5, 3, &[]), ["c0", "c1", "c2", "c3", "c4"]);
+    let can_change = |world: &mut World, indexes: [u64; 5]| {
+        for (cell, index) in voters.into_iter().zip(indexes) {
+            let (electorate, log_end) = (vec![voters.map(Into::into).into()], Some([0, 1, index]));
+            check(world, cell, Checkup { electorate, log_end, ..with_free(GIB) });
+        }
+        world.run_for(ROW_AGE_MAX);
+        voters.map(|cell| world.cell(cell).mesh().fleet().map_can_change)
+    };
+    assert_eq!(can_change(&mut world, [6, 7, 7, 7, 7]), [true; 5]);
+    let spokes = voters[1..].iter().tuple_combinations();
+    world.cut.extend(spokes.map(|(one, other)| ((*one).into(), (*other).into())));
+    assert_eq!(can_change(&mut world, [6, 7, 7, 7, 7]), [false; 5]);
+    assert_eq!(can_change(&mut world, [7, 7, 7, 8, 8]), [true; 5]);
 }

@@ -11,6 +11,7 @@ mod homed;
 mod large;
 mod naming;
 mod removals;
+mod walked;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -30,6 +31,7 @@ use crate::{KeyPage, Positions, Refusal, Replica, Snapshot};
 pub(crate) struct Unsent {
     hearing: Mutex<Hearing>,
     cleared: Mutex<large::Cleared>,
+    walked: Mutex<walked::Walked>,
     /// It is locked before the hearing.
     bounds: Mutex<bounds::Bounds>,
     /// A core cell has none. It is locked before any key.
@@ -102,7 +104,10 @@ impl Replica {
         if !owed.is_empty() {
             // A key moves from the cache or a bundle to the store, and a removal takes it from any of them.
             self.add_unstored(&mut page, &positions, (&homed, &owed))?;
-            page.add_stored(&self.stored_snapshot(&span)?, *positions.start(), &homed)?;
+            // No lock is held while the disk is read. Another walk meanwhile finds its keys by itself.
+            let mut walked = std::mem::take(&mut *self.unsent.walked.lock());
+            walked.add_to(&mut page, &self.stored_snapshot(&span)?, *positions.start(), &homed)?;
+            *self.unsent.walked.lock() = walked;
             self.with_unsent_removals(|removals| {
                 _ = removals.keys_from(*positions.start(), &homed).try_for_each(|(at, key)| page.add(*at, key));
             });
@@ -160,18 +165,5 @@ impl Page {
     fn trim(&mut self) {
         self.last = self.keys.iter().nth(self.count - 1).map_or(self.last, |(position, _)| self.last.min(*position));
         self.keys.retain(|(position, _)| *position <= self.last);
-    }
-
-    fn add_stored(&mut self, snapshot: &Snapshot, first: Position, homed: &Homed) -> Result<(), Refusal> {
-        let span = Border::around(first..=self.last);
-        let known = homed.part_of(snapshot, &span);
-        let mut changed = snapshot.changed_keys(&span, &known, self.count)?;
-        if let Some(last) = changed.end.position().filter(|_| changed.end < span.end) {
-            let rest = changed.end..Border::after(last);
-            changed.keys.extend(snapshot.changed_keys(&rest, &known, usize::MAX)?.keys);
-            self.last = last;
-        }
-        _ = changed.keys.iter().try_for_each(|(position, key)| self.add(*position, key));
-        Ok(())
     }
 }

@@ -447,6 +447,7 @@ fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_
     assert_eq!(sent(&mut world, "truck", "{own}note"), "1");
     assert_eq!(sent(&mut world, FIELD, "{own}note"), "1", "the fetched key waits for other writes");
     world.reboot(FIELD);
+    world.pass(STEP);
     assert_eq!(sent(&mut world, FIELD, "{own}note"), "1");
 }
 
@@ -541,6 +542,11 @@ fn a_walk_lists_each_unsent_key_once_and_reads_no_others() {
     let read_before = world[FIELD].replica.swept_units();
     assert_eq!(unsent(&mut world, FIELD, ""), (changed.clone(), true));
     assert!(world[FIELD].replica.swept_units() - read_before <= 40);
+    world.pass(PER_LINK);
+    assert_eq!(unsent(&mut world, FIELD, "").0, changed);
+    let read_before = world[FIELD].replica.swept_units();
+    assert_eq!(unsent(&mut world, FIELD, "").0, changed);
+    assert_eq!(world[FIELD].replica.swept_units(), read_before, "a second walk has read the store again");
     for count in [1, 2, 7] {
         assert_eq!(unsent(&mut world, FIELD, &format!("COUNT {count}")).0, changed);
     }
