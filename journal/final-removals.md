@@ -76,6 +76,7 @@ With 30 members among 100,000 seals, random members, scans and `DEL` first took 
 - `SET` with a deadline in the past is a removal, and ends nothing.
 - A stream that has lost and has no entry is not listed, as when another type hides it.
 - redis-py's cluster client takes the word `FINAL` for the key of `MESH ONCE token MESH FINAL …`, and goes on doing so after `MOVED`. A key spec can name only one place, and `movablekeys` would cost every token a round trip. So the three words are also taken as one.
+  With that flag, 1,000 pipelined tokens took 0.19 to 0.23 s on loopback against 0.11 to 0.15 s, and each depends on the client's default node. Answering `ASK` in place of `MOVED` would route it, but in a pipeline it would then run after later commands on its key.
 - `STOCK.ADD` ends a key's seal. The cells' own moves of shares do not.
 - A final removal over keys at several cells runs in parts, as `DEL` does. Stock at the cell that is asked stops all parts. Stock at another stops only that part, and the reply is `UNCERTAIN`.
 - A merged change must be looked up before it is announced, to see whether it has lost. That happens only for keys that have a subscriber.

@@ -45,4 +45,3 @@ Neither figure shows a cost above the noise. The builds are of the commit before
 - At 16 kB/s the ship's and the depot's pacers each kept over 100 kB in the buffer of a relay with no delay, and the round trip was 5.7 s. A confirmation waits behind that, as every message does. Why the window grew so far was not traced.
 - Under a token, a script with no declared key gets `CROSSSLOT` if it calls `TIME` before its first key, or has the word `random`, though the key may not depend on either. Trying it at several times would only guess, and a wrong guess counts twice.
 - One that never spells `call`, as in `redis['ca'..'ll']`, is not tried for its first key.
-- [sent-2](bugs/sent-2-homes-beyond-neighbours-count-as-one.md).

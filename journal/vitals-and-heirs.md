@@ -38,10 +38,13 @@ For the last two, a cell that meets a longer log without its disk takes a new Ra
 | Probe when asked | `MESH STATUS` would wait for 8 s, or give the last answer, however old. |
 | Each voter tells whether it votes, and among whom; the board has their links (chosen) | Silent, and needs no majority. |
 
-It does not know logs. So it says yes if the only voter that reaches a majority is behind the others, and they have no links among themselves. A star of five with a stale hub did not show that on real cells: its changes were made.
+At first it knew no logs, and so said yes if the only voter that reaches a majority is behind the others. A reading now has the end of its voter's log.
+Readings of one change arrive up to 2 s apart, so asking that the voter in reach could itself be elected would say no after each change. It is enough that it has a link to one that could.
+Where the voters all have links, the longest log always can. A star of five with a stale hub had not shown the fault on real cells: the hub carries links between homes of one slot, and a leader brings it up to date. So the test has one copy, and is simulated.
 
-It also counts a voter whose disk is full or has failed, until Raft first tries to write there. That is open, and `the_map_cannot_change_once_most_voters_have_no_byte_free` is expected to fail.
-`writable` is no test for it, since it turns false while there is still room for a vote. Each checkup of a voter that is not writable could try a write beside Raft's file.
+It also counted a voter whose disk was full, until Raft first tried to write there. `writable` is no test for that, since it turns false while there is still room for a vote.
+So a voter that is not writable writes Raft's file again, unchanged, every second or two, and does not count while that fails. A sound voter still writes nothing: a file that comes and goes would trip whoever copies its folder.
+So a disk that fails under an idle cell shows only at that cell's next write, which is at most a minute away.
 
 ## Vitals
 
@@ -72,7 +75,7 @@ The estimate of unsent bytes gave two wrong answers. So a range that no link car
 
 A test of the first found a third. A ship at its quota offers no way to the core, so the truck behind it took itself for dark and showed 0, while the core heard it.
 A reading now says whether its cell has a link to the core. Believing any stalled neighbour instead would let two dark ones keep each other stalled.
-The core now shows that stall. The truck's own row is still `dark`, and so shows 0: `and_so_does_that_truck` is expected to fail.
+The truck's own row goes by the same word. For a second or two after a start, that may be the one that it had saved.
 
 ## The page
 

@@ -51,8 +51,8 @@ Its word counts only for writes that the asker already has, so a thief cannot ti
 
 A plain `WAIT` does not count the cell that saved the write, and `CORE` keeps that. So a forwarded write gives 2 of three homes.
 A home that has forwarded a deciding command to its leader must not count itself, and would never pass 1. It counts the leader in its own place.
-A cell with no link to a home asks its linked neighbours. Each knows of the one home that it syncs with. From two hops away the cell has only the word that some home has the writes, and says 1.
+A cell with no link to a home asks its linked neighbours. Each knows of the one home that it syncs with, and [passes the question on](bugs/sent-2-homes-beyond-neighbours-count-as-one.md) for the others.
 
 ## What is not as worded
 
-See [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md) and [sent-2](bugs/sent-2-homes-beyond-neighbours-count-as-one.md). [A second look](trying-what-is-sent.md) mended the rest, and has the costs.
+See [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md). [A second look](trying-what-is-sent.md) mended the rest, and has the costs.

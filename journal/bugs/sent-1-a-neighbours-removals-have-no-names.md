@@ -2,8 +2,13 @@
 
 **This is open in part.** `MESH SENT` gives 0 where 1 is due. It is never 1 early.
 
-**A fetched key.** A key that is read ahead from a neighbour comes with its live versions and its sender's knowledge. Any write in that knowledge may have removed from it, so it is unsent until all of that is homed, or the backlog brings the key.
-Going by the versions alone would be early: the sender may have added a member that a home has, and then removed it. The answer to a fetch would have to carry the dots of the key's unsent removals, and the overlay's notes keep them.
+**A fetched key, which is fixed.** A key that is read ahead from a neighbour comes with its live versions and its sender's knowledge. Any write in that knowledge may have removed from it, so it was unsent until all of that was homed.
+Going by the versions alone would be early: the sender may have added a member that a home has, and then removed it. So the answer now bounds the key's changes: its versions, its unsent removals, and what the sender knows to be homed.
+
+- The last part spares the receiver any claim about homes. It waits until it has itself heard of all three, so the backlog cannot then bring a removal that takes the tick away.
+- Once they are homed, the sender's whole knowledge counts as homed at that one key. That is saved like any other such word, and so outlives a crash and the key's merge.
+  Keeping the bound in the overlay's note would have lost the tick at that merge, whose removals have no names.
+- The bound itself is only in memory, for 2,048 keys. Without it a key waits as before.
 
 **Very many removals.** Ship A removes 40,000 members of one set in the dark, and then meets B. A's journal has dropped their names, so its frames say only that some were removed. B said 0 for every key of the range, with `complete` false,
 until a home had them. B now asks for the keys in A's list of unsent removals, and gets 32 KiB of them each 1.5 s. What is left:
@@ -14,4 +19,5 @@ until a home had them. B now asks for the keys in A's list of unsent removals, a
 
 A mark for the whole key in A's journal would need no question. But it would send all of a huge set, where a floor has the two cells compare digests.
 
-**Tests.** `sent::a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_writes` in `sessions` is expected to fail. `sent::a_neighbours_many_removals_from_one_key_leave_the_others_sent` has the part that is mended.
+**Tests.** In `sessions`, `sent::a_fetched_key_is_unsent_until_a_home_has_its_removals_too` and the test before it have the fetched key. `sent::a_neighbours_many_removals_from_one_key_leave_the_others_sent` has the part of the rest that is mended,
+and `sent::the_other_keys_keep_their_ticks_while_such_removals_arrive` is expected to fail.

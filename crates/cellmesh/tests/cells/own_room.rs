@@ -44,9 +44,11 @@ impl Scene {
     }
 
     async fn check_is_merging(&self) -> Result<()> {
-        let fleet: Value = serde_json::from_str(&self.cluster.run("core-1", "MESH FLEET").await?)?;
-        let row = fleet.as_array().and_then(|rows| rows.iter().find(|row| row["name"] == "truck"));
-        ensure!(row.is_some_and(|row| row["state"] == "merging" && row["writable"] == true), "{row:?}");
+        for cell in ["core-1", "truck"] {
+            let fleet: Value = serde_json::from_str(&self.cluster.run(cell, "MESH FLEET").await?)?;
+            let row = fleet.as_array().and_then(|rows| rows.iter().find(|row| row["name"] == "truck"));
+            ensure!(row.is_some_and(|row| row["state"] == "merging" && row["writable"] == true), "{row:?} at {cell}");
+        }
         Ok(())
     }
 

@@ -251,7 +251,8 @@ async fn a_truck_is_stalled_by_its_ships_quota() -> Result<()> {
     cluster.change_map("core-1", "MESH LIMIT field-1 DAILY 1MB").await?;
     status_says(&cluster, "field-1", json!({"at_quota": true})).await?;
     cluster.run("truck", "SET {truck}late 1").await?;
-    stalls_until(&cluster, "core-1", "truck", async || cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await).await
+    stalls_until(&cluster, "core-1", "truck", async || cluster.change_map("core-1", "MESH LIMIT field-1 OFF").await)
+        .await
 }
 
 #[tokio::test(flavor = "multi_thread")]

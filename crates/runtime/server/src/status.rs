@@ -10,6 +10,7 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Position, Vector};
 use cellmesh_map::{Change, Stretch};
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
+use cellmesh_replica::Inflow;
 use cellmesh_session::{FlushEvent, Host, Pending};
 use cellmesh_settings::Address;
 use cellmesh_sync::Status;
@@ -112,6 +113,10 @@ impl Host for CellHost {
         }
         let syncs = self.syncer.status();
         own.backlog_bytes = self.backlog_bytes(syncs.values());
+        // A backlog that waits for room here looks short to its link, which goes by the last rate.
+        let incoming_bytes = syncs.values().map(|sync| sync.incoming.bytes as usize).sum();
+        own.is_merging |=
+            incoming_bytes > 0 && !self.storage.replica().has_room_for_others(Inflow::Merged, incoming_bytes);
         own.has_unsent_writes |= syncs.iter().any(|(cell, sync)| is_core(cell) && sync.outgoing.bytes > 0);
         // A ship at its quota carries no writes, but the core hears of its neighbours all the same.
         let is_heard_by = |cell| is_core(cell) || shown.vitals.get(cell).is_some_and(|it| it.has_link_to_core);

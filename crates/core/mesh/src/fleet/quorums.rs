@@ -11,7 +11,8 @@ use super::{Fleet, Vitals};
 
 /// Whether this core cell is, or has a link to, a voter that has links to a majority of those that vote just now.
 ///
-/// One that is behind the others gets no votes, so it needs a link to one that does. A voter that has told no vitals, as during an upgrade, is taken to vote.
+/// One that is behind the others gets no votes, so it needs a link to one that does.
+/// A voter that has told no vitals, as during an upgrade, is taken to vote.
 pub(super) fn map_can_change(own: &CellId, map: &Map, links: &Sightings, vitals: &BTreeMap<CellId, Vitals>) -> bool {
     let by_the_map = [map.voters().to_vec()];
     let electorate = |cell: &CellId| match vitals.get(cell) {
@@ -22,9 +23,8 @@ pub(super) fn map_can_change(own: &CellId, map: &Map, links: &Sightings, vitals:
         let cells = links.links_of(cell).map(|(other, _)| other).chain([cell]);
         cells.filter(|it| !electorate(it).is_empty()).cloned().collect_vec()
     };
-    let wins_with = |candidate: &CellId, voting: &[CellId]| {
-        electorate(candidate).iter().all(|voters| has_most_of(voting, voters))
-    };
+    let wins_with =
+        |candidate: &CellId, voting: &[CellId]| electorate(candidate).iter().all(|voters| has_most_of(voting, voters));
     let log_end = |cell: &CellId| vitals.get(cell)?.log_end;
     let could_lead = |candidate: &CellId| {
         let is_ahead = |other: &CellId| log_end(candidate).is_some_and(|end| log_end(other) > Some(end));

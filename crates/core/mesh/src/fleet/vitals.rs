@@ -184,7 +184,8 @@ impl Readings {
 
     fn take_own_reading(&mut self, around: &Surroundings) {
         let (now, stalled) = (around.now.uptime, self.stalled_time(around));
-        let Some(Checkup { is_writable, disk_free_bytes, unserved, electorate, log_end, .. }) = self.checkup.clone() else {
+        let Some(Checkup { is_writable, disk_free_bytes, unserved, electorate, log_end, .. }) = self.checkup.clone()
+        else {
             return;
         };
         let vitals = Vitals {

@@ -95,7 +95,8 @@ fn a_stall_counts_while_the_cell_is_heard_and_through_a_short_darkness() {
 
 #[test]
 fn the_map_cannot_change_while_only_a_voter_that_is_behind_reaches_a_majority() {
-    let (mut world, voters) = (World::new(5, 3, &[]), ["c0", "c1", "c2", "c3", "c4"]);
+    // With more copies, the hub would carry links between the others.
+    let (mut world, voters) = (World::new(5, 1, &[]), ["c0", "c1", "c2", "c3", "c4"]);
     let can_change = |world: &mut World, indexes: [u64; 5]| {
         for (cell, index) in voters.into_iter().zip(indexes) {
             let (electorate, log_end) = (vec![voters.map(Into::into).into()], Some([0, 1, index]));

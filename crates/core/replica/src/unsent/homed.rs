@@ -149,6 +149,7 @@ impl Replica {
     pub(crate) fn forget_homed(&self, span: &Span) {
         const DROPPED_BYTES_MAX: usize = 256 << 10;
         self.unsent.cleared.lock().clear();
+        *self.unsent.walked.lock() = Default::default();
         let mut wanted = &self.accepted() | &self.latest(&RING).0.spans();
         wanted.insert(span.clone());
         let hearing = &mut *self.unsent.hearing.lock();

@@ -1,4 +1,4 @@
-//! How `WAIT … CORE` counts the homes that its cell reaches only by way of neighbours.
+//! How `WAIT` counts the homes that its cell reaches only by way of neighbours.
 //!
 //! Each neighbour passes the question on, to its linked homes or else to its own neighbours, and the homes' names come back.
 //! It travels as the arguments of a [`Work::Change`], so a cell that does not know it refuses it and keeps the link.

@@ -33,7 +33,7 @@ CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
 CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
 SENT <key> [<key> ...] | UNSENT <cursor> [MATCH <pattern>] [COUNT <count>]
-READS MERGED|LOCAL|STRICT | QUERIES HELD|ALL
+READS MERGED|LOCAL|STRICT | QUERIES HELD|PARTIAL|ALL
 ONCE <token> <command> [<arg> ...]
 FINAL DEL|HDEL|SREM|ZREM|EDGE.DEL <key> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF

@@ -36,7 +36,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::changes::has_kept_replicas;
-use crate::commands::{far_homes, Builtin, MapCommand, acl, propose, voters};
+use crate::commands::{Builtin, MapCommand, acl, far_homes, propose, voters};
 use crate::leaders::{Unconfirmed, handover, relay};
 use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};

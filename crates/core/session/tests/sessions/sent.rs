@@ -407,8 +407,8 @@ fn a_large_key_is_not_scanned_again_when_unsent_writes_have_overrun_the_journal(
     assert!(rows_read(&mut world, "00") <= 4);
 }
 
-#[test]
-fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
+/// The truck is about to meet a neighbour with 40,000 unsent removals from one set.
+fn before_many_removals() -> World {
     let mut world = convoy();
     let members =
         Vec::from_iter((0..40_000_u64).map(|it| format!("{:032x}", u128::from(it).wrapping_mul(u128::MAX / 997))));
@@ -424,7 +424,25 @@ fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     world.pass(15 * SECOND);
     on_members(&mut world, "SREM");
     world.pass(PER_LINK);
-    darken(&mut world, &CONVOY);
+    cut_off(&mut world, &CONVOY);
+    world
+}
+
+/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
+#[test]
+#[should_panic(expected = "a tick has gone")]
+fn the_other_keys_keep_their_ticks_while_such_removals_arrive() {
+    let mut world = before_many_removals();
+    for _ in 0..100 {
+        assert_eq!(sent(&mut world, "truck", "{own}kept"), "1", "a tick has gone");
+        world.pass(SECOND / 5);
+    }
+}
+
+#[test]
+fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
+    let mut world = before_many_removals();
+    world.pass(15 * SECOND);
     await_merge(&mut world, "truck", "SCARD {own}set", "1");
     world.pass(PER_LINK);
     assert_eq!(sent(&mut world, "truck", "{own}set"), "0");
@@ -474,6 +492,7 @@ fn wait_core_counts_each_home_that_lies_beyond_a_neighbour() {
     assert_eq!(world.run_at(FIELD, "SET {own}k 1; WAIT 3 15000 CORE"), "OK; 3", "too few homes are counted");
     darken(&mut world, &CONVOY[..2]);
     assert_eq!(world.run_at(FIELD, "SET {own}k 2; WAIT 3 15000 OWN CORE"), "OK; 3");
+    assert_eq!(world.run_at(FIELD, "SET {own}k 2; WAIT 5 15000"), "OK; 5");
     world.crash("c");
     world.pass(15 * SECOND);
     assert_eq!(world.run_at(FIELD, "SET {own}k 3; WAIT 3 10000 CORE"), "OK; 2");
