@@ -22,7 +22,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<KeyCopy>>("copies")
         .message::<Option<Position>>("median")
         .message::<Vec<Holding>>("holdings")
-        .message::<far_homes::Question>("far-homes")
+        .message::<crate::wire::FarQuestion>("far-homes")
         .message::<far_homes::Holders>("far-holders")
         .message::<Vec<Option<Consent>>>("consents")
         .message::<Vec<Noticed>>("noticed")

@@ -420,6 +420,18 @@ pub(crate) struct Source {
     pub tenure: u64,
 }
 
+/// Which cells have some writes, as a neighbour [passes that on](crate::commands::far_homes).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FarQuestion {
+    /// As in [`Work::Holdings`].
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub writes: Vec<(Stretch, Dot)>,
+    /// The cells that have it already, so that it goes round no ring.
+    #[serde(deserialize_with = "cellmesh_forward::metered_list")]
+    pub asked: Vec<CellId>,
+    pub hops: u8,
+}
+
 /// What a cell knows of one actor's writes in one stretch, up to some write.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Holding {

@@ -48,13 +48,14 @@ pub(super) struct Gist {
 }
 
 impl Gist {
-    /// There is none where it would take more than a small share of the page's size.
+    /// There is none where it would take more than a small share of the page's size, and than a few writers' dots do.
     pub fn of(page: &[u8]) -> Result<Option<Self>, StorageError> {
         const SHARE: usize = 16;
+        const FEW_BYTES: usize = 64;
         let (floor, sections) = page::open(page)?;
         let newest: Vector = sections.list(page.len())?.iter().map(|section| section.newest).collect();
         let bytes = floor.memory_bytes() + newest.memory_bytes();
-        Ok((SHARE * bytes <= page.len()).then_some(Self { floor, newest }))
+        Ok((bytes <= FEW_BYTES.max(page.len() / SHARE)).then_some(Self { floor, newest }))
     }
 }
 

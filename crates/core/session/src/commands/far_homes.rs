@@ -10,34 +10,23 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Dot};
-use cellmesh_forward::{decode_metered, metered_list};
+use cellmesh_forward::decode_metered;
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_resp::{Reply, parse_reply};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use crate::forward::{Failure, Job, Outcome};
 use crate::leaders::relay::Errand;
+use crate::wire::FarQuestion;
 use crate::work::{Holding, Work};
 use crate::{Pending, Service};
 
-/// The first argument. The [`Question`] follows.
+/// The first argument. The [`FarQuestion`] follows.
 const WORD: &[u8] = b"homes1";
 
 /// No longer chain of neighbours counts as a link to a home.
 const HOPS_MAX: u8 = 4;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Question {
-    /// As in [`Work::Holdings`].
-    #[serde(deserialize_with = "metered_list")]
-    writes: Vec<(Stretch, Dot)>,
-    /// The cells that have it already, so that it goes round no ring.
-    #[serde(deserialize_with = "metered_list")]
-    asked: Vec<CellId>,
-    hops: u8,
-}
 
 /// For each of a question's writes, the cells that have it on their disks.
 pub(crate) type Holders = Vec<BTreeSet<CellId>>;
@@ -49,7 +38,7 @@ fn linked_members<'a>(view: &'a View, writes: &[(Stretch, Dot)], are_homes: bool
     members.map(|member| &member.cell).filter(|cell| view.linked.contains(*cell)).collect()
 }
 
-impl Question {
+impl FarQuestion {
     fn for_neighbors(mut self, view: &View) -> Vec<Job> {
         let mut neighbors = linked_members(view, &self.writes, false);
         neighbors.retain(|cell| self.hops < HOPS_MAX && !self.asked.contains(cell));
@@ -64,7 +53,7 @@ impl Question {
 pub(super) fn questions(writes: Vec<(Stretch, Dot)>, view: &View) -> Vec<Job> {
     let is_far = |write: &(Stretch, Dot)| linked_members(view, &[*write], true).is_empty();
     match writes.iter().any(is_far) {
-        true => Question { writes, asked: vec![view.cell.clone()], hops: 0 }.for_neighbors(view),
+        true => FarQuestion { writes, asked: vec![view.cell.clone()], hops: 0 }.for_neighbors(view),
         false => Vec::new(),
     }
 }
@@ -83,7 +72,7 @@ pub(crate) fn is_asked(args: &[Blob]) -> bool {
 
 /// Passes it on, and answers with what comes back. A cell at its daily quota spends nothing on it.
 pub(crate) fn pass_on(args: &[Blob], service: &Arc<Service>, now: Duration) -> Result<Pending<Reply>, Failure> {
-    let question = args.get(1).and_then(|bytes| decode_metered::<Question>(bytes));
+    let question = args.get(1).and_then(|bytes| decode_metered::<FarQuestion>(bytes));
     let question = question.ok_or("ERR the question about homes cannot be read".to_owned())?;
     let (view, mut all) = (service.executor.view.load(), vec![BTreeSet::new(); question.writes.len()]);
     let homes = linked_members(&view, &question.writes, true).into_iter().filter(|_| !view.is_at_quota);

@@ -407,14 +407,17 @@ fn a_large_key_is_not_scanned_again_when_unsent_writes_have_overrun_the_journal(
     assert!(rows_read(&mut world, "00") <= 4);
 }
 
-/// The truck is about to meet a neighbour with 40,000 unsent removals from one set.
+/// The truck is about to meet a neighbour with 20,000 unsent removals from one set.
 fn before_many_removals() -> World {
     let mut world = convoy();
-    let members =
-        Vec::from_iter((0..40_000_u64).map(|it| format!("{:032x}", u128::from(it).wrapping_mul(u128::MAX / 997))));
+    let members = Vec::from_iter(
+        (0..20_000_u64).map(|it| format!("{:032x}", u128::from(it).wrapping_mul(u128::MAX / 997)).repeat(6)),
+    );
     let on_members = |world: &mut World, command: &str| {
-        for some in members.chunks(1000) {
-            assert_eq!(world.run_at(FIELD, &format!("{command} {{own}}set {}", some.join(" "))), "1000");
+        for some in members.chunks(250) {
+            assert_eq!(world.run_at(FIELD, &format!("{command} {{own}}set {}", some.join(" "))), "250");
+            // The journal drops names only as it rewrites its pages.
+            world.pass(SECOND / 10);
         }
     };
     on_members(&mut world, "SADD");
@@ -424,6 +427,8 @@ fn before_many_removals() -> World {
     world.pass(15 * SECOND);
     on_members(&mut world, "SREM");
     world.pass(PER_LINK);
+    // Its history would have their names.
+    world.reboot(FIELD);
     cut_off(&mut world, &CONVOY);
     world
 }
@@ -433,21 +438,19 @@ fn before_many_removals() -> World {
 #[should_panic(expected = "a tick has gone")]
 fn the_other_keys_keep_their_ticks_while_such_removals_arrive() {
     let mut world = before_many_removals();
-    for _ in 0..100 {
-        assert_eq!(sent(&mut world, "truck", "{own}kept"), "1", "a tick has gone");
-        world.pass(SECOND / 5);
-    }
+    await_merge(&mut world, "truck", "SCARD {own}set", "1");
+    assert_eq!(sent(&mut world, "truck", &names("{own}", 20).join(" ")), "1".repeat(20), "a tick has gone");
 }
 
 #[test]
 fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     let mut world = before_many_removals();
-    world.pass(15 * SECOND);
     await_merge(&mut world, "truck", "SCARD {own}set", "1");
     world.pass(PER_LINK);
     assert_eq!(sent(&mut world, "truck", "{own}set"), "0");
     let answers = (sent(&mut world, "truck", "{own}kept {own}never"), unsent(&mut world, "truck", ""));
     assert_eq!(answers, ("11".into(), (vec!["{own}set".into()], true)), "other keys have lost their ticks");
+    assert_eq!(sent(&mut world, "truck", &names("{own}", 20).join(" ")), "1".repeat(20));
 }
 
 #[test]
