@@ -407,7 +407,7 @@ fn a_large_key_is_not_scanned_again_when_unsent_writes_have_overrun_the_journal(
     assert!(rows_read(&mut world, "00") <= 4);
 }
 
-/// The truck is about to meet a neighbour with 20,000 unsent removals from one set.
+/// The truck is about to meet a neighbour with 20,000 unsent removals from one set, and 1,000 of keys.
 fn before_many_removals() -> World {
     let mut world = convoy();
     let members = Vec::from_iter(
@@ -420,11 +420,14 @@ fn before_many_removals() -> World {
             world.pass(SECOND / 10);
         }
     };
+    let gone = names("{own}gone", 1000);
+    write_all(&mut world, FIELD, &gone);
     on_members(&mut world, "SADD");
     world.run_at(FIELD, "SADD {own}set left; SET {own}kept 1");
     darken(&mut world, &[]);
     world.cut(FIELD, &[&CORES[..], &CONVOY[1..]].concat());
     world.pass(15 * SECOND);
+    delete_all(&mut world, FIELD, &gone);
     on_members(&mut world, "SREM");
     world.pass(PER_LINK);
     // Its history would have their names.
@@ -449,7 +452,11 @@ fn a_neighbours_many_removals_from_one_key_leave_the_others_sent() {
     world.pass(PER_LINK);
     assert_eq!(sent(&mut world, "truck", "{own}set"), "0");
     let answers = (sent(&mut world, "truck", "{own}kept {own}never"), unsent(&mut world, "truck", ""));
-    assert_eq!(answers, ("11".into(), (vec!["{own}set".into()], true)), "other keys have lost their ticks");
+    assert_eq!(
+        answers,
+        ("11".into(), (names("{own}gone", 1000).into_iter().chain(["{own}set".into()]).collect(), true)),
+        "other keys have lost their ticks"
+    );
     assert_eq!(sent(&mut world, "truck", &names("{own}", 20).join(" ")), "1".repeat(20));
 }
 
