@@ -1,5 +1,6 @@
 //! `MESH SENT`, `MESH UNSENT` and `WAIT … CORE`. The simulator's seeds check that no key is ever said to be sent early.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier};
@@ -7,7 +8,9 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_replica::memory::Fault;
 use cellmesh_session::Config;
 use cellmesh_sim::{SimLane, TaskKind};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 
 use crate::world::{CORES, FIELD, STEP, World};
@@ -481,18 +484,43 @@ fn a_key_that_was_fetched_from_a_neighbour_is_sent_before_that_neighbours_later_
 
 #[test]
 fn a_fetched_key_is_unsent_until_a_home_has_its_removals_too() {
-    let mut world = convoy();
+    let (mut world, mut random, keys) = (convoy(), StdRng::seed_from_u64(0), names("{own}", 8));
     darken(&mut world, &CONVOY);
     hold_all_frames(&mut world);
-    world.run_at("mule", "SADD {own}early a b; SADD {own}late a b; SREM {own}early b");
-    carry(&mut world, "mule", "a");
-    carry(&mut world, "a", "mule");
-    world.run_at("mule", "SREM {own}late b");
-    world.pass(20 * SECOND);
-    assert_eq!(world.run_at(FIELD, "MESH READS STRICT; SMEMBERS {own}early; SMEMBERS {own}late"), "OK; [a]; [a]");
-    world.pass(3 * PER_LINK);
-    assert_eq!(CONVOY.map(|cell| sent(&mut world, cell, "{own}early {own}late")), ["10"; 3]);
-    assert_eq!(listed(&mut world, FIELD), "{own}late");
+    // Adds or removes a member of some sets at the far end of the convoy.
+    let mut change_some = |world: &mut World, sets: &[BTreeSet<u8>]| {
+        let change = |(key, set): (&String, &BTreeSet<u8>)| {
+            let member = random.random_range(0..6);
+            if member >= 2 {
+                return set.clone();
+            }
+            let verb = if set.contains(&member) { "SREM" } else { "SADD" };
+            assert_eq!(world.run_at("mule", &format!("{verb} {key} {member}")), "1");
+            set ^ &BTreeSet::from([member])
+        };
+        keys.iter().zip(sets).map(change).collect_vec()
+    };
+    let (mut sets, mut ticks) = (vec![BTreeSet::new(); keys.len()], String::new());
+    for round in 0..6 {
+        let homed = change_some(&mut world, &sets);
+        carry(&mut world, "mule", "a");
+        carry(&mut world, "a", "mule");
+        let latest = change_some(&mut world, &homed);
+        // A member that came and went between two fetches leaves nothing to fetch, so the reader has neither write.
+        let tick = |(read, homed, latest): (&BTreeSet<u8>, &BTreeSet<u8>, _)| {
+            if homed == latest || (read == latest && homed.len() > read.len()) { '1' } else { '0' }
+        };
+        (ticks, sets) = (izip!(&sets, &homed, &latest).map(tick).collect(), latest);
+        world.pass(20 * SECOND);
+        for read in keys.iter().map(|key| format!("MESH READS STRICT; SMEMBERS {key}")) {
+            assert_eq!(world.run_at(FIELD, &read), world.run_at("mule", &read));
+        }
+        world.pass(3 * PER_LINK);
+        let answers = [FIELD, "truck"].map(|cell| sent(&mut world, cell, &keys.join(" ")));
+        assert_eq!(answers, [&ticks[..]; 2], "in round {round}");
+    }
+    let lacking = keys.iter().zip(ticks.chars()).filter(|(_, tick)| *tick == '0').map(|(key, _)| key);
+    assert_eq!(listed(&mut world, FIELD), lacking.format(" ").to_string());
 }
 
 #[test]
