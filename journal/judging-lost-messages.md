@@ -25,7 +25,7 @@ The first four were weighed on paper.
 | option | verdict |
 | --- | --- |
 | Any gap in the numbers is a loss | A ship's numbers have a gap after each blackout, and after each message that the core refuses. Each return would close every subscriber in the fleet. So the ship says whether a message has a predecessor. |
-| Close all subscribers when any depot restarts uncleanly | Most crashes lose no message. The disk says instead whether the run was publishing, or else its last number. That costs two notes for each burst, and no sync. |
+| Close all subscribers when any depot restarts uncleanly | Most crashes lose no message. The disk says instead whether the run was publishing, or else its last number. That costs two notes for each burst. |
 | Wait 2 s at every gap | A depot's link of 5 s would close subscribers whose messages are all on their way. |
 | Keep the table by channel, and widen it after 5 minutes | It spares other channels' subscribers, but needs the table on disk at every depot, and does not mend the order. |
 | **Numbers, with waits** | Chosen. It replaces that table, the list of overtaken numbers and the map of carriers. |
@@ -50,8 +50,17 @@ In seed 356 a depot that had crashed told all others, but not the ships that tur
 
 - A dark ship's own messages are owed to nobody, and its subscribers are owed none.
 - A gap that a ship reports closes every channel, so it is believed only of a user who may use them all. Other users' overtaken messages close their subscribers when they come, after later ones.
-- A depot that crashes within one sync of its first message after a quiet second tells nobody (`messages::…neither_sent_nor_noted_…` is expected to fail). `PUBLISH` would have to wait for that sync, and be refused on a stuck disk.
-- One that is down tells only when it is back, has a new disk or is retired.
+- A depot that is down tells only when it is back, has a new disk or is retired (`messages::…of_a_depot_that_stays_down` is expected to fail). To the others it looks like one that has published nothing.
+  They could know only if `PUBLISH` waited for another depot, and was refused in a cut. Or each depot that is away would close the whole fleet's subscribers, again and again for new ones.
+- One whose disk has failed cannot note that it publishes, and goes on all the same.
+- One that crashes after a script's write and before its reply may not have noted that script's message.
+
+## The first message of a burst
+
+A depot that crashed within one sync of its first message after a quiet second told nobody, since the note was written as the message left. The note is now logged as the message is queued, and the publisher's reply waits for it.
+That costs one sync for each burst, and `UNCERTAIN` on a stuck disk. The message itself does not wait. A full disk takes the note from its reserve, and then leaves it, so it is written once.
+
+Leaving the run open from its first message on needs no wait after that one. But each crash of a depot that had ever published would then close all subscribers.
 
 ## A depot that is lost for good
 

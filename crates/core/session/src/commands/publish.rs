@@ -18,7 +18,7 @@ use itertools::Itertools;
 
 use super::{NOT_AUTHENTICATED, error, keyword, transaction, unknown_subcommand};
 use crate::access::User;
-use crate::connection::{Next, Session};
+use crate::connection::{Basis, Next, Session};
 use crate::forward::{Failure, Goal, Job, Outcome, Ticket};
 use crate::notify::{Counting, Publication};
 use crate::work::{Script, Step, Work};
@@ -159,11 +159,12 @@ impl Session {
         Some(Vec::new())
     }
 
-    fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) {
+    /// Returns the place in the log that their command's reply must wait for.
+    fn post(&mut self, mut messages: Vec<Publication>, lsn: Lsn) -> Lsn {
         for message in messages.iter_mut().filter(|it| !it.is_loss()) {
             self.add_causes(message, self.publishers.jobs.is_empty());
         }
-        self.service.executor.channels.post(messages, lsn);
+        self.service.executor.channels.post(messages, lsn, &self.service.executor)
     }
 
     /// Whether a job that may publish has yet to end.
@@ -172,16 +173,20 @@ impl Session {
     }
 
     /// Sends those that no earlier job holds up. Once the session is settled, a job that has not ended was given up.
+    ///
+    /// Returns the place in the log that the first one's reply must wait for.
     #[inline]
-    pub(crate) fn send_messages(&mut self) {
+    pub(crate) fn send_messages(&mut self) -> Lsn {
+        let mut needed = Lsn::default();
         while self
             .publishers
             .jobs
             .front()
             .is_some_and(|first| matches!(first, Publisher::Ended(..)) || self.is_settled())
         {
-            self.send_first_messages();
+            needed = needed.max(self.send_first_messages());
         }
+        needed
     }
 
     /// Call it when the connection ends with no regard for its jobs.
@@ -191,14 +196,14 @@ impl Session {
         }
     }
 
-    fn send_first_messages(&mut self) {
+    fn send_first_messages(&mut self) -> Lsn {
         let (messages, lsn) = match self.publishers.jobs.pop_front() {
             Some(Publisher::Ended(messages, lsn)) => (messages, lsn),
             Some(Publisher::Running(_, prospect)) => (prospect.into_losses(self.user.as_deref()), Lsn::default()),
-            None => return,
+            None => return Lsn::default(),
         };
         self.publishers.has_published = !messages.is_empty();
-        self.post(messages, lsn);
+        self.post(messages, lsn)
     }
 }
 
@@ -216,7 +221,8 @@ pub(super) fn publish(session: &mut Session, args: &[&[u8]], now: Now) -> Result
         return Ok(Next::Later);
     }
     Ok(session.wait_for_messages(true, now).unwrap_or_else(|| {
-        session.post(vec![publication], Lsn::default());
+        let lsn = session.post(vec![publication], Lsn::default());
+        session.replies.base_on(Basis { lsn, is_write: true });
         Reply::count(count).into()
     }))
 }

@@ -216,6 +216,12 @@ impl Replies {
         }
     }
 
+    /// Has a write's error stand in for this awaited reply, if the disk stalls.
+    pub fn count_as_write(&mut self, number: u64) {
+        let awaited = number.checked_sub(self.first_awaited).and_then(|place| self.awaited.get_mut(place as usize));
+        awaited.into_iter().for_each(|it| it.basis.is_write = true);
+    }
+
     /// Makes the first awaited reply, from what has come of it.
     #[inline]
     fn put_in_order(&mut self, awaited: Awaited) {

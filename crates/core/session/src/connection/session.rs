@@ -639,7 +639,15 @@ impl Session {
             Outcome::Chosen(_) => {}
         }
         // Its messages come after its own write too.
-        changed.is_some().then(|| self.send_messages());
+        let opened_at = changed.map(|_| self.send_messages()).unwrap_or_default();
+        if opened_at > Lsn::default() && matches!(outcome, Outcome::Done { .. }) {
+            needed = needed.max(opened_at);
+            // They leave whatever becomes of the disk, so no error may say that it has not run.
+            match (ticket, &mut self.task) {
+                (Ticket::Reply(number, _), _) => self.replies.count_as_write(number),
+                (_, task) => task.iter_mut().for_each(|task| task.basis.is_write = true),
+            }
+        }
         if let Ticket::Reply(number, _) = ticket
             && !matches!(&outcome, Outcome::Done { reply, .. } if !reply.starts_with(b"-"))
         {

@@ -9,7 +9,7 @@ use cellmesh_replica::{Lsn, Replica};
 use cellmesh_resp::Reply;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
-use super::Topic;
+use super::{Topic, ends};
 use crate::access::User;
 use crate::commands::Builtin;
 pub(crate) use crate::notify::wire::Publication;
@@ -105,6 +105,8 @@ struct Queue {
     publications: VecDeque<(Lsn, Publication)>,
     bytes: usize,
     notifier: Option<Waker>,
+    /// While the run is [open](super::ends), the place in the log that says so.
+    opened_at: Option<Lsn>,
 }
 
 impl Channels {
@@ -137,14 +139,26 @@ impl Channels {
     }
 
     /// Has them sent once the log is synced up to this place. Ask for room before their command runs.
-    pub fn post(&self, publications: Vec<Publication>, lsn: Lsn) {
+    ///
+    /// Returns the place in the log from which on a crash would be told of. The reply of their command must wait for that.
+    pub fn post(&self, publications: Vec<Publication>, lsn: Lsn, executor: &Executor) -> Lsn {
         if publications.is_empty() {
-            return;
+            return Lsn::default();
         }
         let mut queue = self.queue.lock();
+        queue.opened_at = queue.opened_at.or_else(|| ends::open_run(executor));
         queue.bytes += publications.iter().map(Publication::bytes).sum::<usize>();
         queue.publications.extend(publications.into_iter().map(|publication| (lsn, publication)));
         queue.notifier.take().into_iter().for_each(Waker::wake);
+        queue.opened_at.filter(|at| *at > executor.replica.synced()).unwrap_or_default()
+    }
+
+    /// Closes an open run unless a message waits. `save` says whether it has logged that.
+    pub(super) fn close_run(&self, save: impl FnOnce() -> bool) {
+        let mut queue = self.queue.lock();
+        if queue.opened_at.is_some() && queue.publications.is_empty() && save() {
+            queue.opened_at = None;
+        }
     }
 
     /// The next that may be sent. If there is none, `waker` is woken when there may be.

@@ -516,7 +516,7 @@ impl Notifier {
         while hops.iter().all(|cell| self.post.has_room(cell) || self.is_passed_over(cell)) {
             let mut publication =
                 self.first_message.take().or_else(|| executor.channels.take(&executor.replica, waker))?;
-            self.open_run(now);
+            self.note_busy(now);
             if let Some(until) = self.dial_cores(now).or(self.awaits_uplink_until(now.uptime)) {
                 self.first_message = Some(publication);
                 return Some(until);

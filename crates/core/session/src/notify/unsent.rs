@@ -82,7 +82,7 @@ impl Notifier {
         let mut all = self.came_here_first(Duration::MAX, now);
         let queued = std::iter::from_fn(|| executor.channels.take(&executor.replica, Waker::noop()));
         for mut publication in self.first_message.take().into_iter().chain(queued) {
-            self.open_run(now);
+            self.note_busy(now);
             all.push((self.stamp(&mut publication, now.uptime), publication, 0));
         }
         all.retain(|(_, publication, _)| !publication.is_loss());

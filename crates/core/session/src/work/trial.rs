@@ -325,7 +325,7 @@ impl Executor {
         }
         // Its session may be at another cell, and so has not waited for room here.
         if !publications.is_empty() && !self.channels.is_overrun() {
-            self.channels.post(publications, ran.lsn);
+            return Ran { lsn: ran.lsn.max(self.channels.post(publications, ran.lsn, self)), ..ran };
         }
         ran
     }

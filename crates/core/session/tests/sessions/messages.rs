@@ -165,7 +165,7 @@ fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
     }
 }
 
-/// These two are known bugs: see `journal/judging-lost-messages.md`.
+/// A known bug: see `journal/judging-lost-messages.md`.
 #[test]
 #[should_panic(expected = "the message is lost untold")]
 fn a_subscriber_learns_of_the_message_of_a_depot_that_stays_down() {
@@ -178,18 +178,60 @@ fn a_subscriber_learns_of_the_message_of_a_depot_that_stays_down() {
     assert_hears_or_is_closed(&mut world, listener);
 }
 
-#[test]
-#[should_panic(expected = "the message is lost untold")]
-fn a_subscriber_learns_of_a_message_that_its_depot_has_neither_sent_nor_noted_when_it_crashes() {
+/// Ways to publish that need no other cell, each with its last reply.
+const LONE_PUBLISHERS: [(&str, &str); 3] = [
+    ("PUBLISH news 0", "0"),
+    ("MULTI; PUBLISH news 0; EXEC", "[0]"),
+    (r#"EVAL "return redis.call('publish', 'news', 0)" 0"#, "0"),
+];
+
+/// A write-back would sync the log too.
+fn stop_disk(world: &mut World, is_stopped: bool) {
+    world.stick_disk("b", is_stopped);
+    world.hold("b", cellmesh_sim::TaskKind::WriteBack, is_stopped);
+}
+
+fn meshed_with_a_listener() -> (World, Client) {
     let mut world = World::meshed(3);
     let listener = world.connect("c");
     world.run(listener, "SUBSCRIBE news");
     world.pass(Duration::from_secs(1));
+    (world, listener)
+}
+
+#[test]
+fn a_subscriber_learns_of_each_answered_message_that_its_depot_has_not_sent_when_it_crashes() {
+    for ((commands, reply), is_stuck) in LONE_PUBLISHERS.into_iter().cartesian_product([true, false]) {
+        let (mut world, listener) = meshed_with_a_listener();
+        world.cut("b", &["a", "c", FIELD]);
+        stop_disk(&mut world, is_stuck);
+        let replies = world.run_at("b", commands);
+        assert!(replies.ends_with(if is_stuck { "-UNCERTAIN" } else { reply }), "{commands}: {replies}");
+        world.crash("b");
+        stop_disk(&mut world, false);
+        world.start_meshed("b");
+        (!is_stuck).then(|| assert_hears_or_is_closed(&mut world, listener));
+    }
+}
+
+#[test]
+fn only_the_reply_to_the_first_message_of_a_burst_waits_for_the_disk() {
+    let (mut world, listener) = meshed_with_a_listener();
+    assert_eq!(world.run_at("b", "PUBLISH news 0"), "0");
+    stop_disk(&mut world, true);
+    assert_eq!(world.run_at("b", "PUBLISH news 1"), "0");
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run_at("b", "PUBLISH news 2"), "-UNCERTAIN");
+    assert_eq!(world.take(listener), numbered(0..3));
+}
+
+#[test]
+fn a_full_disk_takes_messages_and_tells_of_them_after_a_crash() {
+    let (mut world, listener) = meshed_with_a_listener();
     world.cut("b", &["a", "c", FIELD]);
-    world.stick_disk("b", true);
+    world.fill_disk("b");
     assert_eq!(world.run_at("b", "PUBLISH news 0"), "0");
     world.crash("b");
-    world.stick_disk("b", false);
     world.start_meshed("b");
     assert_hears_or_is_closed(&mut world, listener);
 }
