@@ -9,6 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Key, KeyDelta, Now, Position, probe, protocol};
+use cellmesh_map::Map;
 use cellmesh_replica::{Access, Note, Notes, Refusal};
 use cellmesh_types::Command;
 use cellmesh_types::returned::{self, Identity};
@@ -26,9 +27,16 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Spent {
-    /// The spent elements that have come back, by key, with their units.
-    back: Mutex<BTreeMap<Blob, BTreeMap<Identity, Blob>>>,
+    back: Mutex<BTreeMap<Blob, Back>>,
     waker: OnceLock<Waker>,
+}
+
+/// The spent elements that have come back to one key.
+#[derive(Clone, Default)]
+struct Back {
+    units: BTreeMap<Identity, Blob>,
+    /// How many have, since one may come again just as it is removed.
+    count: u64,
 }
 
 fn spent_name(position: Position, identity: Identity) -> Blob {
@@ -41,15 +49,18 @@ fn back_name(key: &[u8], identity: Identity) -> Blob {
 
 impl Spent {
     fn add(&self, key: Blob, identity: Identity, unit: Blob) {
-        self.back.lock().entry(key).or_default().insert(identity, unit);
+        let mut all = self.back.lock();
+        let back = all.entry(key).or_default();
+        back.units.insert(identity, unit);
+        back.count += 1;
+        drop(all);
         self.waker.get().into_iter().for_each(Waker::wake_by_ref);
     }
 
-    /// Removes those that have come back to this key, which is locked. Returns them.
-    pub(super) fn remove_from(&self, name: &[u8], key: &mut dyn Key) -> Vec<Identity> {
+    /// Removes those that have come back to this key, which is locked.
+    pub(super) fn remove_from(&self, name: &[u8], key: &mut dyn Key) {
         let back = self.back.lock().get(&Blob::new(name)).cloned().unwrap_or_default();
-        back.iter().for_each(|(identity, unit)| returned::remove(key, unit, *identity));
-        back.into_keys().collect()
+        back.units.iter().for_each(|(identity, unit)| returned::remove(key, unit, *identity));
     }
 }
 
@@ -86,10 +97,10 @@ impl Executor {
             for (unit, identity) in units.iter().filter_map(|unit| Some((unit, returned::kept(unit)?))) {
                 if self.replica.note(&spent_name(*position, identity)).is_ok_and(|note| note.is_some()) {
                     probe!("session: an element that a field cell has given comes back");
-                    // A disk that refuses this does not save the merge either.
-                    let note = Note { name: back_name(key, identity), value: Some(unit.name.clone()) };
-                    drop(self.replica.put_notes_in_reserve(vec![note]));
                     self.spent.add(key.clone(), identity, unit.name.clone());
+                    let note = Note { name: back_name(key, identity), value: Some(unit.name.clone()) };
+                    // A disk that refuses this does not save the merge either.
+                    drop(self.replica.put_notes_in_reserve(vec![note]));
                 }
             }
         }
@@ -99,32 +110,20 @@ impl Executor {
     #[inline]
     pub fn remove_spent(&self, waker: &Waker, now: Now) -> Option<Duration> {
         self.spent.waker.get_or_init(|| waker.clone());
-        let keys = Vec::from_iter(self.spent.back.lock().keys().cloned());
-        let mut due_at = None;
-        for name in keys {
-            let removed = self.ahead.execute(&[&name], Access::Delete, now, |locked, notes| {
-                let removed = self.spent.remove_from(&name, &mut *locked[0]);
-                removed.iter().for_each(|identity| notes.put(&back_name(&name, *identity), None));
-                removed
-            });
-            let mut back = self.spent.back.lock();
-            let left = back.entry(name.clone()).or_default();
-            let is_held = |map: &Arc<cellmesh_map::Map>| map.range_at(Position::of(&name)).member(&self.cell).is_some();
-            match removed {
-                Ok(removed) => removed.value.iter().for_each(|identity| _ = left.remove(identity)),
-                Err(_) if self.view.load().map.as_ref().is_none_or(is_held) => {}
-                Err(_) => {
-                    let notes =
-                        std::mem::take(left).into_keys().map(|it| Note { name: back_name(&name, it), value: None });
-                    // Notes that stay have the key looked at once more after a restart.
-                    drop(self.replica.put_notes_in_reserve(notes.collect()));
-                }
-            }
-            match left.is_empty() {
-                true => _ = back.remove(&name),
-                false => due_at = Some(now.uptime + PAUSE),
+        let all = self.spent.back.lock().clone();
+        for (name, back) in &all {
+            let remove = |locked: &mut [&mut dyn Key], _: &mut Notes| self.spent.remove_from(name, &mut *locked[0]);
+            let is_held = |map: &Arc<Map>| map.range_at(Position::of(name)).member(&self.cell).is_some();
+            let is_done = self.ahead.execute(&[name], Access::Delete, now, remove).is_ok()
+                || !self.view.load().map.as_ref().is_none_or(is_held);
+            let mut left = self.spent.back.lock();
+            if is_done && left.get(name).is_some_and(|it| it.count == back.count) {
+                left.remove(name);
+                let notes = back.units.keys().map(|identity| Note { name: back_name(name, *identity), value: None });
+                // Notes that stay have the key looked at once more after a restart.
+                drop(self.replica.put_notes_in_reserve(notes.collect()));
             }
         }
-        due_at
+        (!all.is_empty()).then_some(now.uptime + PAUSE)
     }
 }
