@@ -26,7 +26,10 @@ Both were races with the handover, which now waits for them (`Pledges::bind_to`)
 | never confirmed | its return |
 | any, at a drained cell | its heir. The note names that first, so a restart sends it to no second one |
 
-No move waits for a dark ship. The first try only saved and asked after 1.5 s, with no wait. A leader that was replaced while it was down then left its range sooner than that after its start.
+A move waits for a dark ship only if two leaders were unsure of one element, and the other's client is there. It then only keeps the old home's copy for longer.
+
+The first try only saved and asked after 1.5 s, with no wait. A leader that was replaced while it was down then left its range sooner than that after its start.
+With the wait, two leaders that left together waited for each other for good, since a home that does not serve gave no answer. One that is leaving now answers as one that has left.
 
 **Still open.**
 

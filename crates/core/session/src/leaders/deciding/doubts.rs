@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe, protocol};
-use cellmesh_map::{DiskId, Map, Stretch};
+use cellmesh_map::{DiskId, Map, Status, Stretch};
 use cellmesh_replica::{Lsn, Note, Refusal, Replica};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -353,8 +353,12 @@ impl Executor {
             let span = Border::around(position..=position);
             let (known, known_at) = self.replica.latest(&span);
             lsn = lsn.max(known_at);
-            map.range_at(position).member(&self.cell).is_none()
-                || (view.serves(position) && known.least(&span).has(dot))
+            match map.range_at(position).member(&self.cell) {
+                None => true,
+                Some(_) if view.serves(position) => known.least(&span).has(dot),
+                // It merges and decides no more, and may itself be waiting for the asking cell before it leaves.
+                Some(own) => own.status == Status::Leaving,
+            }
         });
         Ok(is_complete.then_some(lsn))
     }

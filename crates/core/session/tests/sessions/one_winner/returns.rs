@@ -1,5 +1,8 @@
 //! What a pop has taken goes to its client or back to its queue, and never to two.
 
+use cellmesh_crdt::Tier;
+use cellmesh_map::CellSpec;
+
 use super::*;
 
 const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
@@ -313,6 +316,35 @@ fn an_uncopied_pop_of_a_leader_that_is_replaced_while_it_is_down_gives_back_what
         world.pass(SECOND * 30);
         assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), left);
     }
+}
+
+#[test]
+fn two_leaders_that_leave_together_with_unsure_pops_do_not_wait_for_each_other() {
+    let core = |name: &str| CellSpec { cluster_address: Some((name.into(), 1)), ..CellSpec::new(name, Tier::Core) };
+    let mut world = World::meshed_with(3, ["d", "e"].map(core).into());
+    let slot = world.slot_of("{q}");
+    let homes =
+        |world: &World| Vec::from_iter(succession_at(&world.sim.map, Position::of(b"{q}")).into_iter().cloned());
+    let strangers = homes(&world).into_iter().filter(|home| !CORES.contains(&home.as_str())).collect_vec();
+    for (from, to) in strangers.into_iter().zip(CORES.into_iter().filter(|it| !is_home(&world, it)).collect_vec()) {
+        world.command(Change::Move { slot, from, to: to.into() });
+        world.pass(SECOND * 30);
+    }
+    let [first, second, third] = homes_of(&world, "{q}");
+    assert_eq!(world.run_at(FIELD, LIST), "5; old");
+    world.pass(SECOND);
+    lose_uncopied(&mut world, first, "LPOP {q}");
+    world.pass(SECOND * 10);
+    lose_uncopied(&mut world, second, "RPOP {q}");
+    for (from, to) in [(first, "d"), (second, "e")] {
+        world.command(Change::Move { slot, from: from.into(), to: to.into() });
+        world.pass(SECOND * 30);
+    }
+    world.start_meshed_apart(first, &[]);
+    world.start_meshed(second);
+    world.pass(SECOND * 30);
+    assert_eq!([first, second].map(|cell| is_home(&world, cell)), [false; 2]);
+    assert_eq!(world.run_at(third, "LRANGE {q} 0 -1"), "[a b c d]");
 }
 
 #[test]
