@@ -70,12 +70,14 @@ The three marked tests then pass, and so do the others of `causes` and `slow_lin
 | A dark ship had added `ana` to a crew, and nothing else. A client lists the crew, and asks for `leave:ana`. | `BEHIND` for a key that nobody wrote. |
 | A worker pops the id, gets `BEHIND` for its job, and tries again after 70 s. | The job is nil, and the id has left the queue. So the job is lost all the same. |
 
-Stored precedents would mend only the second. Two more ways were weighed, and not built:
+Stored precedents would mend only the second. More ways were weighed, and not built:
 
 | option | what stands in its way |
 | --- | --- |
 | Store precedents in the member's payload, and refuse the pop | It is exact, but one stranded id stops the queue until its ship is back. Schedulers list by score and do not pop, so it misses them. |
 | Park members as a list's elements are | The whole fix. It needs a mark that every command of three types heeds, an index of the marked, listings that may write, and a search for precedents in each `SADD` and `ZADD`. And a member that a session has read would vanish from an ordinary crew or priority list. |
+| A group passes over a lane whose next entry's job is stranded | It needs no mark, since a group takes late entries anyway. But each `XADD` must search for precedents, and a reader that waits must wake for another key. It mends only streams, whose entries stay pending and so lose least. |
+| A backlog sends a tag's sets, sorted sets and streams after its other keys | A sweep goes by position and raises knowledge as it goes. Two passes would cut that knowledge at each such key. |
 
 **Tests,** in `sessions/causes.rs`. `who_has_popped_an_id_finds_a_job_with_another_hash_tag`, `a_job_with_no_tag_is_found_…` and `another_connection_finds_…` show the fix, and `jobs_that_are_out_of_reach_neither_hold_up_nor_reorder_pops` guards the undoing.
 `an_id_is_not_popped_while_its_job_is_out_of_reach` and the two `a_parked_id_…` show the parking. `a_popped_id_has_its_job_whenever_…` and `a_dark_ship_pops_no_id_…` show the wait. `a_sorted_sets_id_is_not_popped_while_…` and the two after it are expected to fail.
