@@ -1,6 +1,6 @@
 //! What a replica does with a frame, apart from the merge that the model checks.
 
-use cellmesh_crdt::{Actor, Border, Frame, Key, Knowledge, Now, Position, RING, Spans};
+use cellmesh_crdt::{Actor, Border, Dot, Frame, Key, Knowledge, Now, Position, RING, Spans, Vector};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Config, Lsn, Origin, Refusal, Source, Verdict};
 
@@ -162,4 +162,22 @@ fn a_write_is_never_earlier_than_the_version_that_it_replaces() {
     cell.merge_all(&other.frames());
     assert!(theirs < assign(&cell, "theirs", NOW.unix_ms));
     assert_eq!(assign(&cell, "new", NOW.unix_ms).0, NOW.unix_ms);
+}
+
+#[test]
+fn what_homes_have_of_dropped_ranges_is_kept_only_within_a_bound() {
+    let (cell, held) = (Cell::new(1), Border::around(Position(0)..=Position(9)));
+    cell.set_served(Vec::new());
+    cell.set_accepted([held.clone()].into());
+    let writes = |actor| Vector::from_iter([Dot { actor: Actor(actor), sequence: 1 }]);
+    cell.note_homed_in(&held, &writes(2));
+    for job in 10..5000 {
+        let positions = Position(2 * job)..=Position(2 * job);
+        let span = Border::around(positions.clone());
+        cell.note_homed_in(&span, &writes(job));
+        cell.drop_range(positions, Vec::new()).unwrap();
+        cell.write_back().unwrap();
+        assert!(cell.homed().covers(&span, &writes(job)) && cell.homed().covers(&held, &writes(2)), "job {job}");
+    }
+    assert!(cell.homed().memory_bytes() < 300 << 10 && cell.homed().stretch_count() < 4000);
 }
