@@ -50,3 +50,5 @@ A pipeline with a write has one clock. If a read uses up its wait, the write beh
 for 0.1 s or more while a large key merged. Other writes wait that out. The refusals themselves did not come in that run, so this only fits them.
 
 Ending such a read's wait sooner would refuse reads that are served today, also in calm rounds. It was not built.
+
+**Test.** `backlogs::a_held_write_behind_a_strict_read_…` in `sessions` is expected to fail.

@@ -45,6 +45,7 @@ pub struct Causes {
     takers: RwLock<HashMap<SessionId, Duration>>,
     /// For each part of the ring, the uptime from which on it has none. Most reads look no further.
     ends_at_ms: Vec<AtomicU64>,
+    horizon_ms: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -93,6 +94,7 @@ impl Default for Causes {
             guesses: RwLock::default(),
             takers: RwLock::default(),
             ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect(),
+            horizon_ms: AtomicU64::new(0),
         }
     }
 }
@@ -163,7 +165,8 @@ impl Causes {
         }
         state.expected.retain(|(until, _)| now < *until);
         if !time.is_zero() {
-            state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
+            let until = state.expect(&writes.beyond(&state.kept[0]).beyond(&state.kept[1]), now + time);
+            self.horizon_ms.fetch_max(until.as_millis() as u64, Ordering::Release);
         }
         state.kept[0].join(writes);
         if state.kept[0].stretch_count() > table.starts.len() + STRETCHES_MAX {
@@ -183,6 +186,12 @@ impl Causes {
         [&self.state, &self.of_keys, &self.guesses].iter().for_each(|it| it.write().handle_link_down(cell, now));
     }
 
+    /// No write so far is expected beyond this uptime.
+    #[inline]
+    pub(super) fn horizon(&self) -> Duration {
+        Duration::from_millis(self.horizon_ms.load(Ordering::Acquire))
+    }
+
     /// Whether any may lie in the stretch. It takes no lock.
     #[inline]
     pub fn may_concern(&self, Stretch { start, end }: Stretch, now: Duration) -> bool {
@@ -192,20 +201,20 @@ impl Causes {
 
     /// Those in the spans that a session follows, and that a replica with this knowledge lacks.
     pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], session: SessionId, now: Duration) -> Vec<Cause> {
-        self.sure_and_guessed(known, spans, session, now).concat()
+        self.sure_and_guessed(known, spans, (session, Duration::MAX), now).concat()
     }
 
     fn sure_and_guessed(
         &self,
         known: &Knowledge,
         spans: &[Span],
-        session: SessionId,
+        (session, horizon): (SessionId, Duration),
         now: Duration,
     ) -> [Vec<Cause>; 2] {
-        let mut lacked = self.state.read().lacked_by(known, spans, now);
+        let mut lacked = self.state.read().lacked_by(known, spans, horizon, now);
         let of_keys = self.of_keys.read();
         let named = Vec::from_iter(spans.iter().filter(|span| of_keys.may_name_a_key_in(span)).cloned());
-        lacked.extend(of_keys.lacked_by(known, &named, now));
+        lacked.extend(of_keys.lacked_by(known, &named, horizon, now));
         drop(of_keys);
         let is_taker = self.takers.read().get(&session).is_some_and(|until| now < *until);
         [lacked, if is_taker { self.guesses_lacked_by(known, spans, now) } else { Vec::new() }]
@@ -213,7 +222,7 @@ impl Causes {
 
     /// The guesses in the spans that a replica with this knowledge lacks.
     pub fn guesses_lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
-        self.guesses.read().lacked_by(known, spans, now)
+        self.guesses.read().lacked_by(known, spans, Duration::MAX, now)
     }
 }
 
@@ -233,25 +242,28 @@ impl State {
         self.expect(&its, now + RELAY_TIME);
     }
 
-    fn lacked_by(&self, known: &Knowledge, spans: &[Span], now: Duration) -> Vec<Cause> {
+    /// Writes that are expected beyond the `horizon` count only once they are announced.
+    fn lacked_by(&self, known: &Knowledge, spans: &[Span], horizon: Duration, now: Duration) -> Vec<Cause> {
         let cause = |until: Duration, writes: &Knowledge| {
             let writes = Some(writes.over(spans).lacked_by(known)).filter(|it| !it.is_empty())?;
             Some(Cause { writes, expected_ms: until.saturating_sub(now).as_millis() as u16 })
         };
         let mut lacked = Vec::from_iter(self.kept.iter().filter_map(|writes| cause(now, writes)));
         if !lacked.is_empty() {
-            let expected = self.expected.iter().filter(|(until, _)| now < *until);
+            let expected = self.expected.iter().filter(|(until, _)| now < *until && *until <= horizon);
             lacked.extend(expected.filter_map(|(until, writes)| cause(*until, writes)));
         }
         lacked
     }
 
-    fn expect(&mut self, writes: &Knowledge, until: Duration) {
+    /// Returns that uptime, rounded up.
+    fn expect(&mut self, writes: &Knowledge, until: Duration) -> Duration {
         let until = Duration::from_millis((until.as_millis() as u64).next_multiple_of(GRAIN_MS));
         match self.expected.iter_mut().find(|(its, _)| *its == until) {
             Some((_, others)) => others.join(writes),
             None => self.expected.extend((!writes.is_empty()).then(|| (until, writes.clone()))),
         }
+        until
     }
 }
 
@@ -271,7 +283,7 @@ impl<W: Work> Destinations<W> {
             places.iter().any(|place| causes.may_concern(place.stretch, now)) && job.work.follows_causes();
         let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Some(Vec::new()) };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
-        let [sure, guessed] = causes.sure_and_guessed(&link.shown, &spans, request.session, now);
+        let [sure, guessed] = causes.sure_and_guessed(&link.shown, &spans, (request.session, request.horizon), now);
         Some([sure, self.sound(guessed, (request, peer), routes, now)?].concat())
     }
 

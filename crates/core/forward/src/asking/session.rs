@@ -83,6 +83,9 @@ pub(super) struct Request<W> {
     pub has_come_back: bool,
     /// Whether it has waited for anything but other work: a link, a leader, a fence or a copy.
     pub was_held_up: bool,
+    /// The [causes](super::causes) that are expected beyond this uptime have come since it first left with nothing ahead of it.
+    /// If it took those on, each try would wait anew.
+    pub horizon: Duration,
     /// Whether it may wait in order to reach a quicker home.
     pub may_stall: bool,
     /// When it last left, and if it is watched, when its [turn](super::pace) should come.
@@ -372,6 +375,7 @@ impl<W: Work> Session<W> {
         if self.flight.unanswered_count == 0 {
             assert!(self.sides.is_empty(), "a session with nothing under way has no side");
             self.flight.renew();
+            request.horizon = request.horizon.min(peers.census.causes.horizon());
         } else {
             let flight = &self.flight;
             let is_beside = course != Course::Detour && !flight.has_detour;

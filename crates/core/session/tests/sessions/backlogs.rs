@@ -90,6 +90,22 @@ fn a_read_that_waits_for_a_fetch_at_a_busy_cell_is_refused_in_time_by_a_glance()
     }
 }
 
+/// See `journal/bugs/faults-10-a-strict-read-is-refused-late.md`.
+#[test]
+#[should_panic(expected = "the read has left the held write no time")]
+fn a_held_write_behind_a_strict_read_outlasts_a_disk_that_is_behind_for_half_a_second() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "MESH READS STRICT"), "OK");
+    await_backlog(&world, FIELD);
+    world.send(client, "GET {own}k; SET {own}j 1");
+    stall_fetches(&mut world, FIELD, Duration::from_millis(2500));
+    let hold = world[FIELD].replica.hold_writes();
+    stall_fetches(&mut world, FIELD, Duration::from_millis(500));
+    drop(hold);
+    assert_eq!(world.receive(client, 2), "-BEHIND; OK", "the read has left the held write no time");
+}
+
 #[test]
 fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
     let mut world = World::new();

@@ -64,6 +64,28 @@ fn who_has_got_a_message_reads_the_write_before_it() {
 }
 
 #[test]
+fn a_read_that_is_sent_again_waits_for_the_writes_of_earlier_messages_only() {
+    for (index, has_earlier_write) in [0, 1].into_iter().cartesian_product([true, false]) {
+        let mut world = World::new();
+        let homes = world.homes("{own}");
+        let (lost, next, cell) = (homes[index], homes[1 - index], core_besides(homes));
+        let (listener, reader) = (world.connect(cell), world.connect(cell));
+        world.run(listener, "SUBSCRIBE news");
+        world.run_at(FIELD, "INCR {own}k; PUBLISH news 1");
+        assert_eq!(world.receive(listener, 1), "[message news 1]");
+        has_earlier_write.then(|| world.replicate(FIELD, next));
+        world.pass(MOMENT * 10);
+        world.send(reader, "GET {own}k");
+        world.step();
+        world.run_at(FIELD, "INCR {own}k; PUBLISH news 2");
+        assert_eq!(world.receive(listener, 1), "[message news 2]");
+        world.crash(lost);
+        assert_eq!(world.receive(reader, 1), if has_earlier_write { "1" } else { "-BEHIND" }, "without {lost}");
+        assert_eq!(world.run(reader, "GET {own}k"), "-BEHIND");
+    }
+}
+
+#[test]
 fn a_pop_finds_the_element_that_a_message_has_announced() {
     let mut world = World::new();
     let [leader, other] = homes_in_order(&world, "queue");
