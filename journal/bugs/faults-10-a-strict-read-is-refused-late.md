@@ -15,7 +15,7 @@ So the loop went on, and passed the client over. Default reads and writes were a
 
 | cause | fix |
 | --- | --- |
-| [Glances](overload-3-late-refusals.md) were planned only between two slices of clients' turns. But peers get three passes in a row, at a round's end and the next one's start, and a starved depot's take over a second. | They are planned after any turn. |
+| [Glances](overload-3-late-refusals.md) were planned only between two slices of clients' turns. But peers get three passes in a row, at a round's end and the next one's start, and a starved depot's take over a second. | They are planned before any turn. At first that was after one, which by the code left out turns in which another thread took the loop over. No test showed that. |
 | A glance ran nothing. A read that waits at its own cell is refused only when it is offered again, so it needed a full turn. | Once a connection's wait has run out, its glance is a full turn. |
 
 The first fits the trace. The second was found in the code, and fits the first report's words.

@@ -114,6 +114,7 @@ impl Relieved for EventLoop {
         bench.take_seat();
         self.meter.follow_thread(now.uptime);
         loop {
+            self.plan_glances(&mut events, now);
             let glance = self.unglanced.pop().map(|key| (key, Turn::Glance));
             let Some((key, turn)) = glance.or_else(|| Some((self.next_turn(&mut events, now)?, Turn::Full))) else {
                 self.spread(now.uptime);
@@ -141,9 +142,8 @@ impl Relieved for EventLoop {
             if !self.unsynced.is_empty() && self.replica.synced() > synced {
                 synced = self.release_synced(now);
             }
-            match turn {
-                Turn::Full => self.plan_glances(&mut events, now),
-                Turn::Glance => self.glanced_at = now.uptime,
+            if matches!(turn, Turn::Glance) {
+                self.glanced_at = now.uptime;
             }
         }
     }
@@ -195,7 +195,8 @@ impl EventLoop {
     #[inline]
     fn plan_glances(&mut self, events: &mut Events, now: Now) {
         let count = self.round[Rank::Client as usize].len() + self.due[Rank::Client as usize].len();
-        if now.uptime >= self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * count as u32 {
+        let due_at = self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * count as u32;
+        if now.uptime >= due_at && self.unglanced.is_empty() {
             self.look(events, Some(Duration::ZERO));
             self.gather(Some(events), now);
             self.unglanced.extend(self.round[Rank::Client as usize].iter().chain(&self.due[Rank::Client as usize]));
@@ -519,12 +520,12 @@ mod tests {
 
     const PEER_COUNT: usize = 1000;
 
-    /// It has one turn of 2 ms, which is too short for another thread to take over.
-    struct Peer(Arc<AtomicUsize>);
+    /// It has one turn of this length.
+    struct Peer(Arc<AtomicUsize>, Duration);
 
     impl Duty for Peer {
         fn take_turn(&mut self, _: &mut [u8], _: &Waker, _: Now) -> io::Result<()> {
-            std::thread::sleep(Duration::from_millis(2));
+            std::thread::sleep(self.1);
             self.0.fetch_add(1, SeqCst);
             Ok(())
         }
@@ -538,6 +539,7 @@ mod tests {
     struct Client {
         worker: Option<Arc<Worker>>,
         peer_turns: Arc<AtomicUsize>,
+        turn_time: Duration,
         alarm_at: Duration,
         report: Sender<usize>,
     }
@@ -549,7 +551,7 @@ mod tests {
 
         fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
             let Some(worker) = self.worker.take() else { return self.glance(buffer, waker, now) };
-            let peers = (0..PEER_COUNT).map(|_| Hired::new(Box::new(Peer(self.peer_turns.clone()))));
+            let peers = (0..PEER_COUNT).map(|_| Hired::new(Box::new(Peer(self.peer_turns.clone(), self.turn_time))));
             worker.post(|mail| mail.arrivals.extend(peers));
             self.alarm_at = now.uptime + GLANCE_GAP;
             Ok(())
@@ -570,15 +572,16 @@ mod tests {
 
     #[test]
     fn a_client_whose_alarm_rings_does_not_wait_until_all_peers_have_had_their_turns() {
-        let folder = tempfile::tempdir().unwrap();
-        let storage = Storage::start(folder.path(), &"cell".into(), 64 << 20, 1).unwrap();
-        let (workers, (report, reports)) = (Workers::new(storage.clone(), Clock::start(), 1), channel());
-        let worker = Some(workers.0.worker(0).unwrap().clone());
-        workers
-            .adopt(Box::new(Client { worker, peer_turns: Arc::default(), alarm_at: Duration::ZERO, report }))
-            .unwrap();
-        let peer_turns = reports.recv().unwrap();
-        storage.stop().unwrap();
-        assert!(peer_turns < PEER_COUNT / 2, "the client waited for {peer_turns} turns of peers");
+        // Another thread takes the loop over in each of the longer turns.
+        for turn_time in [2, 20].map(Duration::from_millis) {
+            let folder = tempfile::tempdir().unwrap();
+            let storage = Storage::start(folder.path(), &"cell".into(), 64 << 20, 1).unwrap();
+            let (workers, (report, reports)) = (Workers::new(storage.clone(), Clock::start(), 1), channel());
+            let (worker, (peer_turns, alarm_at)) = (Some(workers.0.worker(0).unwrap().clone()), Default::default());
+            workers.adopt(Box::new(Client { worker, peer_turns, turn_time, alarm_at, report })).unwrap();
+            let peer_turns = reports.recv().unwrap();
+            storage.stop().unwrap();
+            assert!(peer_turns < PEER_COUNT / 2, "the client waited for {peer_turns} turns of {turn_time:?}");
+        }
     }
 }
