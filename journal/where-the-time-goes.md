@@ -210,3 +210,7 @@ It had 1,280 connections to each depot. It now has 320, and smaller batches. A r
   By reading, a span that drops out of history becomes a backlog. It then shares two turns with all moves, and waits with them while the store compacts, which it does three times as much during moves.
 
 Our probe was wrong twice more. It first asked one ship from every host, and so showed no lag. Its writes then kept the cells from being level, so the storm waited for it, which cost 40 processor hours.
+
+## Does a busy range's longer window end the collapse?
+
+The simulator then found [two causes of such a lag](limping-hubs.md). Whether their cures hold among 240 ships and hosts that limp is again a question for the 61 machines, and so is the final check.
