@@ -11,10 +11,10 @@ from timeline import GRACE
 from trial import Trial, served
 from trials_queues import MIXES
 
-# The second hash is undeclared if only one key is given, and the script is then undone and run again.
-ADD = """redis.call('HINCRBY', KEYS[1], ARGV[1], 1)
-return {redis.call('HINCRBY', KEYS[1] .. ':twin', ARGV[1], 1), redis.call('HLEN', KEYS[1])}"""
-LOOK = "return {redis.call('HGET', KEYS[1], ARGV[1]), redis.call('HGET', KEYS[1] .. ':twin', ARGV[1])}"
+# A script declares both hashes, one or none. If it lacks one, it is undone and run again.
+ADD = """redis.call('HINCRBY', ARGV[2], ARGV[1], 1)
+return {redis.call('HINCRBY', ARGV[2] .. ':twin', ARGV[1], 1), redis.call('HLEN', ARGV[2])}"""
+LOOK = "return {redis.call('HGET', ARGV[2], ARGV[1]), redis.call('HGET', ARGV[2] .. ':twin', ARGV[1])}"
 
 
 class Ledger:
@@ -25,8 +25,8 @@ class Ledger:
         self.unanswered: dict[str, list[tuple[str, Command]]] = {cell: [] for cell in CELLS}
 
     def script(self, verb: str, text: str, mark: str) -> Command:
-        declared = self.keys[: self.trial.rng.randint(1, 2)]
-        return (verb, text, len(declared), *declared, mark)
+        declared = self.keys[: self.trial.rng.randint(0, 2)]
+        return (verb, text, len(declared), *declared, mark, self.key)
 
     def note(self, mark: str, reply: Any, what: str) -> bool:
         if self.trial.is_served(reply, what) and reply:
