@@ -79,7 +79,8 @@ def measure(held_count: int) -> None:
             time.sleep(0.3)
         print(
             f"{held_count} held keys: SET {write:.2f} us, GET {read:.2f} us, MESH SENT {sent:.2f} us, "
-            f"a walk of {UNSENT_COUNT} unsent keys {statistics.median(walks):.2f} ms (at most {max(walks):.2f})"
+            f"a walk of {UNSENT_COUNT} unsent keys {statistics.median(walks):.2f} ms "
+            f"(the first {walks[0]:.2f}, at most {max(walks):.2f})"
         )
 
 
