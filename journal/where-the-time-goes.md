@@ -214,3 +214,25 @@ Our probe was wrong twice more. It first asked one ship from every host, and so 
 ## Does a busy range's longer window end the collapse?
 
 The simulator then found [two causes of such a lag](limping-hubs.md). Whether their cures hold among 240 ships and hosts that limp is again a question for the 61 machines, and so is the final check.
+
+**The storm passed,** with both cures on top of `0ac28fae`, the full peak and 20 million keys. None of 176 million reads and 48 million copies was wrong, no batch of the check broke off, and the audit read every stored key.
+**But it does not answer the first question:** these hosts withheld only 3 to 8%. Their processors were an older kind, and a request cost 93 µs on them.
+
+| phase | limit | half had ended | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| 24 heavy merges | 34.0 s | 37.6 s | 42.6 s | 42.8 s | Four missed their aim, by under half a second. Not traced: the links were full for 95% of the time. |
+| 18 long merges | 126.5 s | 111.0 s | 121.8 s | 121.9 s | Not traced. |
+| 18 light merges | 0.1 s | 2.7 s | 3.1 s | 3.5 s | no tail |
+| serving after the restart of all | | 3.7 s | 4.3 s | 4.9 s | no tail |
+| the final check | | 67.1 s | 69.7 s | 186.2 s | More work, as before. |
+
+| load | p50, ms | p99 | the median depot's p99 | refused | a host computed | was withheld | its cell's processors | its threads waiting for one |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 61 | 602 | 366 | 0 | 56% | 8% | 2.7 | 1.6 |
+| dark, while 440 copies move | 71 | 590 | 379 | 23,970 | 62% | 5% | 3.2 | 2.0 |
+| the merge's first minute, with the failure | 304 | 3,596 | 3,328 | 1,952,125 | 66% | 4% | 3.6 | 2.9 |
+| the rest of it | 79 | 952 | 476 | 291,828 | 62% | 3% | 3.1 | 1.8 |
+
+That first minute refused eleven times as much as the run before. We blame the processors, but one run each cannot clear the cures.
+Sound depots refused their own clients in the first ten seconds. Those that refused most spent a processor on packing backlogs, while their command threads waited as long as they ran and a quarter of the host idled.
+So the next thing to try is less packing at a depot whose commands wait. These four borrowings took 285 processor hours.
