@@ -24,7 +24,7 @@ const TIMINGS: u64 = 16;
 const TIMINGS_MAX: u64 = 160;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 19] = [
+const PROBES: [&str; 20] = [
     "a piece is filled",
     "fill: a giver loses its task",
     "fill: receipts come ahead of rows",
@@ -44,6 +44,7 @@ const PROBES: [&str; 19] = [
     "mesh: a mark showed an old disk",
     "sync: a link took a shared window",
     "sync: a span rested on a full line",
+    "sync: a busy range waited for its last window",
 ];
 
 #[test]

@@ -5,14 +5,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::protocol::V8;
-use cellmesh_crdt::{Border, KeyDelta, RING, Span, Spans, Vector, overlap, probe};
+use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, Spans, Vector, overlap, probe};
 use cellmesh_replica::{Feed, Origin, Record, Replica, Source, Weighed};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use super::aside::Aside;
+use super::busy::BusyRanges;
 use super::crowd::SharedWindow;
 use super::deferred::{Deferrals, Deferred, Kind, Waiting};
 use super::queue::{Cutting, Mark, Queue};
@@ -40,6 +43,7 @@ pub(super) struct Tail {
     run_weight_max: usize,
     forgotten: Forgotten,
     bulk: Bulk,
+    busy: BusyRanges,
     /// That of the open window's frames.
     cutting: Cutting,
     /// Whether the next record may have the rest of a transaction, so that the window must stay open for it.
@@ -67,6 +71,7 @@ impl Tail {
             run_weight_max: 0,
             forgotten: Forgotten::default(),
             bulk: Bulk::default(),
+            busy: BusyRanges::default(),
             cutting,
             is_in_transaction: false,
             aside: Aside::default(),
@@ -108,6 +113,7 @@ impl Tail {
         self.window.take(span);
         self.forgotten.mark(span, Vec::new());
         self.queue.discard(span);
+        self.busy.forget(span);
     }
 
     /// The same for all that is followed of the span and of the keys that it cuts. Returns that.
@@ -155,6 +161,18 @@ impl Tail {
 
     pub fn close_window_except(&mut self, resting: &Spans) {
         resting.gaps(&RING).for_each(|span| self.close_window_over(&span));
+    }
+
+    /// Closes it, except over [busy ranges](super::busy) that lag. One that is full or has transactions closes whole.
+    pub fn close_window_between_homes(&mut self, is_full: bool, config: &Config, round_trip: Duration, now: Duration) {
+        let mut resting = self.busy.resting(&self.peer.lock().confirmed, round_trip, now);
+        (is_full || self.cutting == Cutting::Avoided).then(|| resting.clear());
+        let mark = self.queue.mark();
+        self.close_window_except(&resting);
+        let followed = |frame: &Frame| self.cursors.get_key_value(&frame.span.start).map(|(span, _)| span);
+        for (span, frames) in &self.queue.frames_since(&mark).chunk_by(|(frame, _)| followed(frame)) {
+            span.inspect(|span| self.busy.note_window(span, &Vec::from_iter(frames), config, now));
+        }
     }
 
     /// About what each followed span's windows will take on the wire, of those that were queued since the mark.

@@ -4,6 +4,7 @@ mod ahead;
 mod barren;
 mod bounds;
 mod bulk_reads;
+mod busy_ranges;
 mod costs;
 mod crowds;
 mod dates;
