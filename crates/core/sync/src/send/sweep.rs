@@ -8,6 +8,7 @@ use cellmesh_crdt::{Border, Frame, Knowledge, Removals, Span, Spans, Vector, ove
 use cellmesh_replica::{Refusal, Replica};
 
 use super::chunk;
+use super::turns::BATCHES_PER_RELIEF;
 use crate::spans::{Priorities, overlay, without};
 use crate::wire::Effort;
 use crate::{Config, estimate};
@@ -41,6 +42,8 @@ pub(super) struct Sweep {
     /// The units and the removals that were sent where the peer had nothing.
     filled: (usize, usize),
     batches_this_turn: u32,
+    /// The batches since one was for a move.
+    batches_since_relief: u32,
     /// The symbols that the peer lately needed for each fingerprint.
     symbols_per_fingerprint: f64,
     /// Whether the last chunk filled its batch, so that the next is likely heavy too.
@@ -51,6 +54,15 @@ pub(super) struct Sweep {
 struct Leg {
     span: Span,
     priority: i64,
+    /// Whether the peer is a home that has nothing of it yet.
+    is_move: bool,
+}
+
+impl Leg {
+    /// The highest goes first.
+    fn rank(&self) -> (i64, bool) {
+        (self.priority, !self.is_move)
+    }
 }
 
 impl Sweep {
@@ -78,7 +90,15 @@ impl Sweep {
 
     /// Makes a plan if there is none: by priority, and then the furthest behind first. So on a link that is cut
     /// again and again, what was never reached comes before what has merely changed since.
-    pub fn plan(&mut self, mine: &Knowledge, theirs: impl Fn(&Span) -> Knowledge, priorities: &Priorities) {
+    ///
+    /// Between homes, moves come last. Nobody reads those at the peer yet, and a range that has fallen behind stands still until its turn.
+    pub fn plan(
+        &mut self,
+        mine: &Knowledge,
+        theirs: impl Fn(&Span) -> Knowledge,
+        priorities: &Priorities,
+        config: &Config,
+    ) {
         self.tidy();
         if !self.plan.is_empty() {
             return;
@@ -86,17 +106,25 @@ impl Sweep {
         let mut legs = Vec::new();
         for (span, priority) in self.unswept.iter().flat_map(|span| priorities.pieces(span)) {
             for (span, mine, theirs) in overlay(mine, &theirs(&span), &span) {
-                legs.push((writes_beyond(&mine, &theirs), Leg { span, priority }));
+                let is_move = config.is_in_core && theirs.is_empty();
+                legs.push((writes_beyond(&mine, &theirs), Leg { span, priority, is_move }));
             }
         }
-        legs.sort_by_key(|(lacked, leg)| Reverse((leg.priority, *lacked)));
+        legs.sort_by_key(|(lacked, leg)| Reverse((leg.rank(), *lacked)));
         self.plan = legs.into_iter().map(|(_, leg)| leg).collect();
     }
 
     /// The span to walk next of those with a priority up to a ceiling, and that priority.
     pub fn next(&self, ceiling: i64) -> Option<(Span, i64)> {
-        let mut legs = self.plan.range(self.plan.partition_point(|leg| leg.priority > ceiling)..);
-        legs.find_map(|leg| Some((overlap(self.unswept.overlapping(&leg.span).next()?, &leg.span)?, leg.priority)))
+        let first_from = |index: usize| {
+            let mut legs = self.plan.range(index..);
+            legs.find_map(|leg| Some((overlap(self.unswept.overlapping(&leg.span).next()?, &leg.span)?, leg.priority)))
+        };
+        let (span, priority) = first_from(self.plan.partition_point(|leg| leg.priority > ceiling))?;
+        // Other ranges may fall behind again and again.
+        let is_relief = self.batches_since_relief + 1 == BATCHES_PER_RELIEF;
+        let moving = is_relief.then(|| first_from(self.plan.partition_point(|leg| leg.rank() > (priority, false))));
+        moving.flatten().filter(|(_, of_move)| *of_move == priority).or(Some((span, priority)))
     }
 
     /// Forgets the first legs, as far as they are walked.
@@ -118,14 +146,15 @@ impl Sweep {
         }
     }
 
-    /// Legs of one priority take turns, so that a short one never waits hours for a long one.
+    /// Legs of one rank take turns, so that a short one never waits hours for a long one.
     pub fn note_batch(&mut self, config: &Config) {
+        self.batches_since_relief = (self.batches_since_relief + 1) % BATCHES_PER_RELIEF;
         self.batches_this_turn += 1;
         if self.batches_this_turn >= config.batches_per_turn
             && let Some(leg) = self.plan.pop_front()
         {
             self.batches_this_turn = 0;
-            self.plan.insert(self.plan.partition_point(|other| other.priority >= leg.priority), leg);
+            self.plan.insert(self.plan.partition_point(|other| other.rank() >= leg.rank()), leg);
         }
     }
 

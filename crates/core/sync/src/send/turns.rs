@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// One batch in so many is for what is outranked.
-const BATCHES_PER_RELIEF: u32 = 8;
+pub(super) const BATCHES_PER_RELIEF: u32 = 8;
 /// A link whose line another has taken sends a batch after this long.
 const OUTRANKED_TIME_MAX: Duration = Duration::from_secs(3);
 
