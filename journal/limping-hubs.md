@@ -45,6 +45,34 @@ Such a home sends its ships writes that are nearly due, so they fetch, and it ho
 The home tells the range's holders that it takes no merges, which ships of 0.7.0 understand too. It tells those that are not attached as well, or they would go back and forth between two such homes.
 In the simulator, with five homes and eight ships, the ships of a home that lags leave it, and come back a minute after it has caught up. No other ship moves, also when a home is late in sending. This has not run on real cells.
 
+## Two ways in which a small range falls far behind
+
+A later run had [a probe of the tag's lag](where-the-time-goes.md), which we first read as a standstill behind the moves. Its figures ruled out most suspects.
+
+| suspect | what the run showed |
+| --- | --- |
+| Backlogs wait for the store. | Unlikely. The lagging homes' compactions ran or waited for a processor for about half of each second, or less. |
+| The tag shares its links with the moves' sweeps. | Only at first. From 22 s after the dark began, most homes swept next to nothing, while their backlogs stood at 10 to 200 MB. |
+| The lag is a standstill. | Partly. In 212 climbs to 20 s or more, it grew by 0.6 to 0.96 s a second, and 0.8 in the median. The median one had 16 s with under a second's progress. |
+
+A backlog with no sweep is a queue of windows. We reproduced two causes, and cured each by itself.
+
+| cause | change | in the simulator, before and after |
+| --- | --- | --- |
+| Windows closed every 0.2 s however many waited, and were never joined. Up to 48 MB queued at the sender, and more within the credit. A home that merged too slowly worked through them all, though each overwrote the last. | A range that keeps writing the same units, at most 4,096, keeps its window open while its last is over 0.5 s late. | The lag after 30 s was 19.7 s and growing. It is at most 3.0 s, or 7.6 s beside a move. |
+| A sweep walked what was furthest behind first, for 64 batches at a time, and a move is behind by everything. | Between homes, a range of which the peer has nothing goes last, but gets one batch in eight. | A range that dropped out of history, or took a way round, stood still for 16.2 s beside one move. It now waits 1.3 s. |
+
+That eighth also ends a move which used to starve beside a range that fell behind again and again.
+
+The first cause shows on three real homes too. One was stopped for 48.5 ms of every 50, while the first took 50,000 to 63,000 increments a second of 2,000 counters. In three runs of 25 s each, taken in turn, its lag reached 13.2, 11.0 and 15.7 s before, and 1.9, 3.0 and 2.5 s after.
+Every counter was right. Stopped for 45 ms of 50, it kept up either way. The second cause was not tried on real cells.
+
+- **Only ranges that repeat themselves rest.** Others would gain nothing, and the pauses could hide a lag from the throttle. That was not tried.
+- **Comparing a window with only the one before** left a lag of 9.1 s. Short windows have little in common, so the range was found out late.
+- **A range with transactions in its link's window does not rest,** nor one that adjoins a large, busy range on the same link.
+- **The run's long halts are not explained.** A queue crawls, and the moves' sweeps had ended. By reading, a sweep on a starved home waits for one of two turns, whose holders may be sampling or writing the store.
+- **Neither cure has run at the full size on hosts that limp.**
+
 ## What stays
 
 - **Moves start however short a depot is.** Three fills at once are the limit at each, and all copies of a slot move together. Fewer at a depot that lags were not tried.
