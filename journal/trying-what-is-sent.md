@@ -28,6 +28,21 @@ One walk in the first run missed four neighbours' keys that were 0 before and af
 - **A neighbour's many removals took every tick of the range away** until a home had them: [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md).
 - **In `MULTI` on a cluster port,** a script with no declared key got `MOVED` at `EXEC`, and one with a key as it was queued.
 
+## A walk that does not grow with the store
+
+A profile showed two parts that did. A mark has only a position, so each walk sought each key in the store, through more files the more it held. And it read each leaf's small pages again, since those had no gist in memory.
+
+| 100 unsent keys; medians of 21 walks in ms, three runs in turn on a busy machine | 1,000 held | 1,000,000 held |
+| --- | --- | --- |
+| before | 2.20, 2.11, 1.93 | 3.18, 2.77, 3.11 |
+| walks keep the names that they have found (an earlier series) | 1.58, 1.51, 1.47 | 1.84, 1.97, 1.65 |
+| small pages have a gist too | 1.58, 1.63, 1.58 | 1.70, 1.58, 1.69 |
+| the first walk, before | 1.78, 1.68, 1.66 | 2.42, 2.80, 2.97 |
+| the first walk, now | 2.22, 1.66, 1.13 | 4.75, 3.74, 5.61 |
+
+The first walk still seeks each key, and so does the first after more is homed. Among a million it was also slower than before in all three single samples, which was not traced.
+A list that each write-back feeds would spare it that, at a cost to every write of a ship that nobody asks.
+
 ## What the feature costs a ship
 
 Neither figure shows a cost above the noise. The builds are of the commit before the feature and of its author's last, on 3 cores of a very busy machine.
@@ -43,5 +58,6 @@ Neither figure shows a cost above the noise. The builds are of the commit before
 ## What was left
 
 - At 16 kB/s the ship's and the depot's pacers each kept over 100 kB in the buffer of a relay with no delay, and the round trip was 5.7 s. A confirmation waits behind that, as every message does. Why the window grew so far was not traced.
+  A guess from the code: each window has room for the queue on the way back, times 2.5 while it probes, so two that probe at once would feed each other.
 - Under a token, a script with no declared key gets `CROSSSLOT` if it calls `TIME` before its first key, or has the word `random`, though the key may not depend on either. Trying it at several times would only guess, and a wrong guess counts twice.
 - One that never spells `call`, as in `redis['ca'..'ll']`, is not tried for its first key.
