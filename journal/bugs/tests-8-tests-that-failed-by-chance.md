@@ -21,3 +21,12 @@ The stacks showed such a thread waiting. The test now follows the lookup before 
 ## By reading
 
 `finals::couriers_moves_…` waited for the fleet to show its second cut, but the row of the first cut could pass for that. It now first waits until that row has gone.
+
+## Seen under overload, and not changed
+
+Both are of the kind of [tests-5](tests-5-failures-on-an-overloaded-machine.md), and neither gave a wrong value.
+
+| test | load, on five cores | how it failed |
+| --- | --- | --- |
+| `read_modes::overdue::a_job_rewrites_many_keys_…` | about 25 tests and a build | Its last catch-up ran out of its 60 s, after 63 MB had left the ship. With less load that wait took 12 s, and ended at about 75 MB. It passed three further runs. |
+| `test_moves_splits_and_a_drain` | three such tests and 12 busy loops | One write got `UNCERTAIN`, since the disk had not saved it in time. |
