@@ -14,7 +14,7 @@ pub struct Part {
 
 pub fn parts_of(release: &str) -> impl Iterator<Item = &'static Part> {
     let numbers: Vec<u32> = release.split('.').flat_map(str::parse).collect();
-    let parts = [&FIRST, &STOCK, &QUEUES_AND_SETTINGS, &METERED, &ANNEXES];
+    let parts = [&FIRST, &STOCK, &QUEUES_AND_SETTINGS, &METERED, &ANNEXES, &FINAL_REMOVALS, &STUBS_AND_REPLAYS];
     parts.into_iter().filter(move |part| part.since[..] <= numbers[..])
 }
 
@@ -162,5 +162,85 @@ const ANNEXES: Part = Part {
         ("LRANGE berths 0 -1", "[east]", "[east]"),
         ("MESH ONCE script-2 EVAL return(redis.call(ARGV[1],ARGV[2])) 1 tasks INCR runs", "2", "2"),
         ("GET runs", "2", "2"),
+    ],
+};
+
+/// Each of the other cell's writes would outlive a plain removal.
+const FINAL_REMOVALS: Part = Part {
+    since: [0, 8],
+    shared: "MSET bridge:1 open bridge:2 open ford:1 open ford:2 open
+        HSET roads east open road-1 open road-2 open
+        SADD drivers ana driver-1 driver-2
+        ZADD needs 1 water 1 need-1 1 need-2
+        EDGE.ADD lanes port camp 9
+        EDGE.ADD lanes port camp-1 1
+        EDGE.ADD lanes port camp-2 2",
+    at_ship: "MESH FINAL DEL bridge:{step}
+        SET ford:{step} flooded
+        MESH FINAL HDEL roads road-{step}
+        MESH FINAL SREM drivers driver-{step}
+        MESH FINAL ZREM needs need-{step}
+        MESH FINAL EDGE.DEL lanes port camp-{step}",
+    at_depot: "SET bridge:{step} busy
+        MESH FINAL DEL ford:{step}
+        HSET roads road-{step} busy
+        SADD drivers driver-{step}
+        ZADD needs 5 need-{step}
+        EDGE.ADD lanes port camp-{step} 5",
+    reads: &[
+        ("EXISTS bridge:1 bridge:2", "0", "0"),
+        ("MGET ford:1 ford:2", "[flooded, flooded]", "[nil, nil]"),
+        ("HGETALL roads", "[east, open]", "[east, open]"),
+        ("SMEMBERS drivers", "[ana]", "[ana]"),
+        ("ZRANGE needs 0 -1", "[water]", "[water]"),
+        ("EDGE.OUT lanes port", "[[camp, 9]]", "[[camp, 9]]"),
+    ],
+};
+
+/// A counter that is reset in each run, a first deadline, deleted entries, replayed and remade groups, and a ship's pops.
+const STUBS_AND_REPLAYS: Part = Part {
+    since: [0, 8],
+    shared: "INCRBY meals 7
+        XADD manifest 10-0 from port
+        XADD manifest 20-0 from port
+        XADD manifest 30-0 from port
+        XADD manifest 40-0 from port
+        XGROUP CREATE manifest loaders 0
+        XREADGROUP GROUP loaders ana STREAMS manifest >
+        XGROUP CREATE manifest guards 0
+        XREADGROUP GROUP guards ana STREAMS manifest >
+        XADD cargo 10-0 from port
+        XGROUP CREATE cargo loaders 0
+        RPUSH boats first second third
+        ZADD cranes 1 first 2 second 3 third",
+    at_ship: "INCRBY meals 100
+        DEL meals
+        INCRBY meals {step}
+        INCR calls:{step}
+        EXPIREAT calls:{step} 9000000000
+        XACK manifest loaders 40-0
+        XGROUP SETID manifest loaders 30-0
+        XREADGROUP GROUP loaders ben STREAMS manifest >
+        XGROUP DESTROY manifest guards
+        XGROUP CREATE manifest guards $
+        XADD cargo 2{step}-0 from ship
+        XADD cargo 2{step}-1 from ship
+        XDEL cargo 2{step}-0
+        LPOP boats
+        ZPOPMIN cranes",
+    at_depot: "INCRBY meals {step}0
+        INCR calls:{step}
+        XADD manifest {step}00-0 from depot
+        XDEL manifest 20-0
+        XACK manifest loaders 10-0 20-0 30-0 40-0",
+    reads: &[
+        ("GET meals", "2", "32"),
+        ("MGET calls:1 calls:2", "[1, 1]", "[2, 2]"),
+        ("XLEN manifest", "4", "5"),
+        ("XPENDING manifest loaders", "[4, 10-0, 40-0, [[ana, 3], [ben, 1]]]", "[1, 40-0, 40-0, [[ben, 1]]]"),
+        ("XPENDING manifest guards", "[0, nil, nil, nil]", "[0, nil, nil, nil]"),
+        ("XLEN cargo", "3", "3"),
+        ("LRANGE boats 0 -1", "[third]", "[third]"),
+        ("ZRANGE cranes 0 -1", "[third]", "[third]"),
     ],
 };
