@@ -101,5 +101,6 @@ This page lists the key ones.
 - [promise-list](promise-list.md): Every promise and every exception, by number.
 - [checking-from-outside](checking-from-outside.md): Answers are checked from a record of requests.
 - [assumptions](assumptions.md): What is assumed of the libraries, and where that was wrong.
+- [figures-of-0.8.0](figures-of-0.8.0.md): How this release was timed, beside the last and the baseline.
 - [the-storm-at-full-size](the-storm-at-full-size.md): The blackout at 280 cells.
 - [where-the-time-goes](where-the-time-goes.md): Where the storm's time goes.

@@ -8,7 +8,7 @@ Each commit ran in turn with 0.6.0, on 32 processors that ran nothing else. The 
 | `7e190bd6` | 108,784, 12,881, 7,756 | 1,527,296, 266,362, 374,548 | 6, 5, 4 | 6, 3, 6 |
 
 `7e190bd6` added the second sync and the limits on memory. Its runs were worse, but so were those of 0.6.0 beside them, so they do not show what those two changes cost.
-[The manual](../docs/performance.md#070-beside-060) has the runs of the release. In its first, 139,393 refusals were `OVERLOAD`, which was not traced. The release [refuses more kinds of request so](bugs/faults-7-a-forwarded-flood-is-not-refused-in-time.md).
+[Another entry](figures-of-0.6.0-and-0.7.0.md#070-beside-060) has the runs of the release. In its first, 139,393 refusals were `OVERLOAD`, which was not traced. The release [refuses more kinds of request so](bugs/faults-7-a-forwarded-flood-is-not-refused-in-time.md).
 
 Beside `7462a6dc`, 0.6.0 took 43,187, 28,078 and 46,871 `SET`s a second from 50 clients, against 37,453, 43,020 and 39,063. Why it took only 22,000 beside the release is not known.
 
