@@ -86,6 +86,10 @@ And twelve connections that waited for a leader's handover or a fetch made a cro
 
 So the excuse is still there. The same patch takes it away.
 
+With only that part of the patch, `cellmesh faults --duration 15m` ran its first eleven rounds on a `quick` build and four processors of a busy machine. 2,060 requests got `OVERLOAD` with no flood.
+They were not traced, and on such processors many may be true. So the stricter judge would fail wherever processors are short, and it stays out.
+In that run's `removal`, four lone reads of the ballast got `OVERLOAD` too, which today's suite reports under `SavedWritesSurvive`. No other promise was reported, and the longest reply took 3.5 s.
+
 ## Figures
 
 `cellmesh-sim limp`, one seed, while nine of 40 depots are short. The calm p99 is 7 ms. It has no ships, and shows a tail but no collapse.
