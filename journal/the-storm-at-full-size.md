@@ -121,3 +121,28 @@ That is half of the peak with the whole hot counter, a hundredth of the keys, an
 
 At the full peak of 1.5 million requests a second, with 200 million keys, 16 to 47% were refused in each period of the calm, and 16 to 48% in the dark. Linked field cells then refused requests that they may not.
 No read was wrong, but that run was stopped in the moves, so its final check did not run.
+
+## 280 cells on one machine, before 0.7.0
+
+This is one run of commit `6972498a` on 32 cores, which the load shared. All 51 hosts were loopback addresses.
+
+    cellmesh storm --keys 1000000 --rate 15000 --hot 2000 --held 10000 --heavy 10s --long 70s \
+      --threads 1 --memory 512MiB --field-memory 192MiB --steps calm,storm …
+
+| when | cores that the cells used | core p99 |
+| --- | --- | --- |
+| calm | 14, where the aim is 6 | 46 |
+| 60 cells dark, while 440 copies move | 17 or more | 600 |
+| the first minute of the merge, with a core cell's failure | 28 to 29 | 4,500 |
+| the rest of it | 21 to 29 | 2,860 |
+
+Nothing was lost, doubled or stale, in 4 million reads and 6.3 million copies of keys. But **the run failed**: ships refused 6,068 requests that they may not, such as writes that their shared disk had not saved in time. Another 45,232 of 3.4 million were refused.
+That is [far worse than an earlier commit](#one-machine-got-worse).
+
+| backlog | floor | merge time | cells within 1.1 × floor + 5 s |
+| --- | --- | --- | --- |
+| heavy, 14 Mbit/s | 10 s | 79 to 97 s | none of 24 |
+| light, 50 Mbit/s | under 0.1 s | 3.6 to 11 s | 11 of 18 |
+| long, 2 Mbit/s | 71 to 74 s | 95 to 121 s | none of 18 |
+
+With `--rate 75000 --hot 20000`, commit `6627f168` filled the machine in the calm, and refused nothing. The moves then did not end, and refusals rose to 42%. No read was wrong, but we stopped the run there, so **its final check did not run**.

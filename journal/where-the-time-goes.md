@@ -236,3 +236,5 @@ The simulator then found [two causes of such a lag](limping-hubs.md). Whether th
 That first minute refused eleven times as much as the run before. We blame the processors, but one run each cannot clear the cures.
 Sound depots refused their own clients in the first ten seconds. Those that refused most spent a processor on packing backlogs, while their command threads waited as long as they ran and a quarter of the host idled.
 So the next thing to try is less packing at a depot whose commands wait. These four borrowings took 285 processor hours.
+
+The storm's tenth then passed on one machine, with `5edbc47a`. A run just before it had been confined to five processors by mistake. It refused most requests from the calm on, gave no wrong answer, and stopped in the dark.
