@@ -8,6 +8,7 @@ Each series had a fresh virtual machine with 32 processors (AMD EPYC) and one di
 | --- | --- | --- | --- |
 | beside 0.7.0, `3c2372df` | `6a66f77c` | the drill; the five lossy returns side by side; an uncapped return beside a move | 3, 2, 28; 1, 1, 2, in runs of 210 s |
 | beside the baseline, `814efb0` | `4311ccca` | the drill. For 0.8.0 then Valkey, the relief mix and a move, one at a time, and four uncapped loads at once | 26, 13, 0 in runs of 26 s; 436, 119, 11 in runs of 350 s |
+| beside 0.7.0 again, both with `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16` | `abd981d8` | the relief mix; a return of mixed types beside a cold move | 7, 1, 7; 15, 30, 1, in runs of 70 s |
 
 The second machine was the noisier, so its absolute rates beside Valkey do not compare with [those of 0.6.0](figures-of-0.6.0-and-0.7.0.md#one-cell-beside-valkey).
 The ratio has fallen from 0.78 and 0.88 to 0.75 and 0.72. That of 0.7.0, which brought the second sync, was never taken.
@@ -31,3 +32,23 @@ Four uncapped loads ran at once with 0.8.0, each on 8 processors. 0.7.0 did not 
 The four unknown runs had merged, and were stopped by our time limit during their check of every value, before they printed a rate. The other eight found no wrong value and no failed request.
 A writer sends one request at a time, due every 10 ms, and its wait counts from then. So a sync of over 10 ms adds up to seconds.
 Three separate clusters were slow alike, which points to the disk.
+
+So the third series put 0.7.0 beside two of them. In the quiet runs the rates are the same, and both builds miss the aim for the p99 by far.
+But 0.8.0's p99 was the higher in four pairs of six, and in three of three for the relief mix. The host withheld more from it in two runs, and less in the third. The cause is not known.
+The third series has fewer optimisations across the program, so its costs are a little high for both.
+
+## The release's checks
+
+| check | commit | result |
+| --- | --- | --- |
+| Folders, backups and courier files of all nine releases | `af19b0f2`, which wrote those of 0.8.0 | All open whole. |
+| `cargo install --locked --git` | the same | It took 67 minutes of processor time. |
+| `drill --upgrade-to` from 0.7.0, with that program | the same | Passed, with no refusal. |
+| The two tests of `last_release` | the same | Passed. |
+| The tutorial, and the README's trial cluster | the same | The tutorial's replies were as printed. The README's `GET` gave nil when it was pasted at once, so a `WAIT` now comes first. |
+
+## The size of the code
+
+Without tests, benchmarks and examples, `crates/core` and `crates/runtime` had 146,599 lines of Rust in 0.7.0, and have 167,225. About 4,500 were deleted or replaced.
+Two mechanisms went whole: what only linked with 0.6, at 317 lines, and forwarding's `exposure`, at 201, which [floors](floors-for-keys.md) replaced.
+The streams' `may_annex` is always true in a cell. It stays, since tests turn it off to make the groups that 0.6 stored.
