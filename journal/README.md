@@ -99,6 +99,7 @@ This page lists the key ones.
 - [simulator](simulator.md): What the simulator checks against.
 - [one-test-world](one-test-world.md): All tests share one simulated world.
 - [promise-list](promise-list.md): Every promise and every exception, by number.
+- [last-checks-of-0.8.0](last-checks-of-0.8.0.md): Every run of the fault suite and of the check of promises for this release.
 - [checking-from-outside](checking-from-outside.md): Answers are checked from a record of requests.
 - [assumptions](assumptions.md): What is assumed of the libraries, and where that was wrong.
 - [figures-of-0.8.0](figures-of-0.8.0.md): How this release was timed, beside the last and the baseline.
