@@ -180,9 +180,11 @@ impl Precedents {
         self.change(|state| std::mem::take(&mut state.this_try.taken))
     }
 
-    /// Their identities.
+    /// Their identities, for a lone pop's pledge. Those are then not spent, or a field cell could remove what it has put back itself.
     pub fn identities(&self) -> Vec<Identity> {
-        self.change(|state| std::mem::take(&mut state.this_try.identities))
+        self.change(|State { this_try: Try { identities, spent, .. }, .. }| {
+            spent.drain(..).map(|(_, identity)| identity).chain(identities.drain(..)).collect()
+        })
     }
 
     /// The elements that this try has spent.

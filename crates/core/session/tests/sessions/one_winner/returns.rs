@@ -443,6 +443,43 @@ fn an_element_that_a_ship_has_popped_by_itself_does_not_go_back() {
     assert_eq!(world.run_at(leader, "LLEN {own}q"), "1", "a finished job has come back");
 }
 
+/// Until it serves, a ship sends its pops off as decisions. It then runs them itself.
+fn pop_at_a_starting_ship(world: &mut World, pop: &str) -> String {
+    world.cut(FIELD, &CORES);
+    world.reboot(FIELD);
+    world.step();
+    let worker = world.connect(FIELD);
+    world.send(worker, pop);
+    world.receive(worker, 1)
+}
+
+#[test]
+fn a_pop_that_waits_for_a_dark_ship_to_serve_gets_its_element() {
+    let cases =
+        [(LIST, "LPOP {own}q", "a"), (LIST, "BLPOP {own}q 0", "[{own}q a]"), (RANKED, "ZPOPMIN {own}q", "[a 0.1]")];
+    for (fill, pop, given) in cases {
+        let (mut world, [leader, _]) = filled_at_the_ship(fill);
+        assert_eq!(pop_at_a_starting_ship(&mut world, pop), given);
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        let count = if fill == LIST { "LLEN {own}q" } else { "ZCARD {own}q" };
+        assert_eq!([leader, FIELD].map(|cell| world.run_at(cell, count)), ["3"; 2], "{pop}");
+    }
+}
+
+/// A known bug: see `journal/bugs/returns-2-a-ships-finished-job-comes-back.md`.
+#[test]
+#[should_panic(expected = "has come back")]
+fn an_element_that_a_starting_ship_has_popped_does_not_go_back() {
+    let (mut world, homes @ [leader, _]) = filled_at_the_ship(LIST);
+    assert_eq!(pop_at_a_starting_ship(&mut world, "LPOP {own}q"), "a");
+    pop_in_vain(&mut world, homes, "LPOP {own}q");
+    world.pass(SECOND * 3);
+    world.cut(FIELD, &[]);
+    world.pass(SECOND * 30);
+    assert_eq!(world.run_at(leader, "LLEN {own}q"), "3", "a finished job has come back");
+}
+
 #[test]
 fn only_what_a_dark_ship_has_not_given_stays_back_however_often_it_was_returned() {
     let of_lists = ("LPOP {own}q 2", "LRANGE {own}q 0 -1");
