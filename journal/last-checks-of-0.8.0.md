@@ -8,7 +8,7 @@ These ran side by side on a release build of `5edbc47a`: each fault run on five 
 
 | check | result |
 | --- | --- |
-| `make faults`, seed 1 | **Failed** after 904 s, in its 17th round: [a ship crashed](bugs/spent-1-an-early-pop-stops-a-ship.md). The 16 rounds before it held. Its last round and its check of all keys were not judged. |
+| `make faults`, seed 1 | **Failed** after 904 s, in its 17th round: [a ship crashed](bugs/spent-1-an-early-pop-stops-a-ship.md), which was then fixed. The 16 rounds before it held. Its last round and its check of all keys were not judged. |
 | `make faults`, seed 2 | Passed: 18 rounds in 932 s. Replicas agreed within 18.8 s, and replies came within 3.1 s. |
 | `make promises`, its 70 trials | Passed. They ran in four parts, each in its order on a new cluster, and the rounds on a fifth. |
 | its rounds: 13, with 989,000 requests | **One failed.** With syncs of 600 ms at one of two homes, two requests for decisions got `UNCERTAIN`, after 7 and 15 s of that fault. That is like tdecide-6, and was not traced. |
