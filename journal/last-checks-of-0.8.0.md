@@ -2,7 +2,7 @@
 
 A model that wrote none of the cells' code compared [the list of promises](promise-list.md) with the manual, and checked records of requests under faults against it. Every run is here, and none was repeated to get a pass.
 
-## On the final code
+## On the code before the last fix
 
 These ran side by side on a release build of `5edbc47a`: each fault run on five processors, and the check of promises on eleven. Other work ran on the rest of the machine.
 
