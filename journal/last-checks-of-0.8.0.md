@@ -2,6 +2,16 @@
 
 A model that wrote none of the cells' code compared [the list of promises](promise-list.md) with the manual, and checked records of requests under faults against it. Every run is here, and none was repeated to get a pass.
 
+## After the last fix
+
+These ran on `b0f4ab87`, the fault run on eight processors beside the others.
+
+| check | result |
+| --- | --- |
+| `make faults`, seed 1 | **Failed** after 343 s, in its 11th round: `cellmesh drain` got `UNCERTAIN`, since no majority of the voters answered. That was not traced. The ten rounds before it held. |
+| 9500 fresh seeds | **Two failed:** [seeds-15](bugs/seeds-15-a-strict-read-and-a-tick.md). |
+| `make drill` | Passed. |
+
 ## On the code before the last fix
 
 These ran side by side on a release build of `5edbc47a`: each fault run on five processors, and the check of promises on eleven. Other work ran on the rest of the machine.
