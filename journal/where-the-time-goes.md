@@ -168,7 +168,7 @@ The storm's clock takes a refused read for a missing key. By the probes, that ma
 ## Was it the hosts or the code?
 
 Three of four earlier runs on limping hosts got through the moves, and none of the next five. No build since had run on sound hosts. So the collapse might have been a regression, which only the same 61 machines could show.
-**It was the hosts.** These runs had the full peak and 20 million keys.
+**On sounder hosts the same code holds.** We did not run the older build beside it on limping ones, so a regression there is not ruled out. These runs had the full peak and 20 million keys.
 
 | build | withheld: the mean depot; the worst | refused in the calm | in the dark | end |
 | --- | --- | --- | --- | --- |
