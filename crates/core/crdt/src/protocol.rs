@@ -9,9 +9,11 @@ use crate::planted;
 pub const OLDEST: u8 = V7;
 /// That of release 0.7.
 pub const V7: u8 = 7;
-/// That of release 0.8. What it has brought waits for this number.
+/// That of release 0.8.
 pub const V8: u8 = 8;
-const LATEST: u8 = V8;
+/// That of release 0.9. What it has brought waits for this number.
+pub const V9: u8 = 9;
+const LATEST: u8 = V9;
 
 /// Its own.
 pub fn latest() -> u8 {
