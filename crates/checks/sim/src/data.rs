@@ -1,6 +1,5 @@
 //! Writes straight to a replica, where each one's true past is known, and checks replicas against the oracle.
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Border, Dot, Frame, Knowledge, RING};
 use cellmesh_replica::{Access, Executed, Refusal, Source};
 use cellmesh_resp::Reply;
@@ -54,8 +53,7 @@ impl World {
         let member = if key.members.is_empty() { member } else { member % key.members.len() };
         let line = key.write(action, member, amount);
         let may_be_final = ["DEL", "HDEL", "SREM", "ZREM", "EDGE.DEL"].iter().any(|name| line.starts_with(name));
-        let is_finished = || self.awake(cell).is_some_and(|process| process.replica.allows(V8));
-        let is_final = self.has_finals && may_be_final && amount % 2 == 0 && is_finished();
+        let is_final = self.has_finals && may_be_final && amount % 2 == 0;
         let line = if is_final { format!("MESH FINAL {line}") } else { line };
         let (Some(known), Some(executed)) = (self.knowledge_of(cell, key), self.execute(cell, &line)) else { return };
         let Executed { value: (reply, time_ms), lsn, dot } = executed;

@@ -6,7 +6,7 @@
 use crate::planted;
 
 /// The earliest that it speaks.
-pub const OLDEST: u8 = V7;
+pub const OLDEST: u8 = V8;
 /// That of release 0.7.
 pub const V7: u8 = 7;
 /// That of release 0.8.

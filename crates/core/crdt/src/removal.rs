@@ -29,14 +29,12 @@ pub struct Removal {
 type Place<'a> = (Position, &'a [u8], Option<(&'a [u8], &'a [u8])>);
 
 impl Removal {
-    /// The removals of a write, from what it did to one key. It `may_join` counts from protocol 8 on.
-    pub fn of_write(delta: &KeyDelta, dot: Dot, may_join: bool) -> impl Iterator<Item = Self> {
+    /// The removals of a write, from what it did to one key.
+    pub fn of_write(delta: &KeyDelta, dot: Dot) -> impl Iterator<Item = Self> {
         let parts = delta.units.iter().flat_map(|unit| unit.parts.iter().map(move |part| (unit, part)));
         let taken_from = parts.filter(move |(_, part)| part.versions.iter().all(|version| version.dot != dot));
         let mut items = SmallVec::from_iter(taken_from.map(|(unit, part)| (unit.name.clone(), part.name.clone())));
-        if may_join {
-            Self::join_counts(&mut items);
-        }
+        Self::join_counts(&mut items);
         let items = delta.whole.then_some(None).into_iter().chain(items.into_iter().map(Some));
         items.map(move |item| Self { position: delta.position, key: delta.key.clone(), item, dot })
     }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Now, Span, Spans, Tier, overlap};
 use cellmesh_map::{Cell, Limits, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::{Replica, Signature};
@@ -338,7 +337,7 @@ impl Local {
 
     pub fn send(&mut self, to: &CellId, message: &Message) {
         let joins_tiers = self.peers.get(to).is_some_and(|peer| peer.tier != self.identity.spec.tier);
-        let is_packed = self.config.links_pack && joins_tiers && self.replica.allows(V8);
+        let is_packed = self.config.links_pack && joins_tiers;
         let bytes = if is_packed { message.encode_for_packing() } else { message.encode() };
         self.effects.push(Effect::Send(to.clone(), bytes));
     }

@@ -8,7 +8,6 @@ mod seconds;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier, probe};
 use cellmesh_map::{Cell, Change, Map, Revision, Settings, Version};
 use cellmesh_replica::{Keys, Lsn, Note, Replica};
@@ -336,8 +335,7 @@ impl KnownSettings {
             let (tables, exchange) = (self.signed_tables(local), self.exchanges.get_mut(&cell).expect("it is linked"));
             let takes_news = !std::mem::take(&mut exchange.needs_whole)
                 && (local.peers[&cell].tier, tables.len()) == (Tier::Field, 1)
-                && (Settings::FIRST_REVISION..own.revision).contains(&exchange.heard.revision)
-                && local.replica.allows(V8);
+                && (Settings::FIRST_REVISION..own.revision).contains(&exchange.heard.revision);
             for signed in tables {
                 let message = match takes_news {
                     true => Message::News(

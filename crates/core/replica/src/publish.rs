@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{
     Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Removal, Removals, Span, Spans, Unit, Vector, overlap,
     probe,
@@ -41,8 +40,6 @@ pub(crate) struct Publisher {
     discards_history: bool,
     /// Whether something other than a link reads it, so that it is kept all the same.
     is_followed: bool,
-    /// Whether a removal may name all of a unit's counts.
-    joins_counts: bool,
     /// By the first position of their range.
     writes: BTreeMap<u64, Writes>,
     /// What `writes` have gained since a transaction crossed ranges. They then all end together.
@@ -69,7 +66,7 @@ impl Publisher {
 
     /// One for the writes that another cell has made on this knowledge.
     pub fn for_carbon(knowledge: Knowledge) -> Self {
-        Self { knowledge, joins_counts: true, stretches_max: usize::MAX, ..Self::default() }
+        Self { knowledge, stretches_max: usize::MAX, ..Self::default() }
     }
 
     pub fn into_records(mut self) -> Vec<Record> {
@@ -118,9 +115,9 @@ impl Publisher {
                 for range in ranges {
                     let delta =
                         if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
-                    let (dot, may_join) = (Dot { actor, sequence: entry.sequence }, self.joins_counts);
+                    let dot = Dot { actor, sequence: entry.sequence };
                     let writes = self.writes_to(range, dot);
-                    writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot, may_join)));
+                    writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
                     writes.has_transaction |= is_transaction;
                     let bytes = delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
                     writes.bytes += bytes;
@@ -338,7 +335,6 @@ impl Replica {
         let mut publisher = self.publisher.lock();
         let mut commits = self.log.take_synced();
         let Some(lsn) = commits.last().map(|commit| commit.block.last) else { return false };
-        publisher.joins_counts = self.allows(V8);
         for commit in &mut commits {
             publisher.read(commit).expect("the block was encoded by this process");
         }
@@ -376,8 +372,7 @@ impl Replica {
         probe!("history is read back from the log");
         let (start, transactions) = (published.history.end + 1, publisher.transactions.clone());
         let (is_followed, crossings) = (publisher.is_followed, publisher.crossings.clone());
-        let mut anew =
-            Publisher { is_followed, joins_counts: self.allows(V8), transactions, crossings, ..Publisher::default() };
+        let mut anew = Publisher { is_followed, transactions, crossings, ..Publisher::default() };
         anew.resume(&self.config, (*stored.knowledge).clone(), start);
         self.log.reread(stored.lsn, published.lsn, |entry| anew.reread_entry(entry))?;
         anew.end_writes(&RING);

@@ -10,7 +10,6 @@ use std::mem::{replace, take};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Dot, Knowledge, RING, Spans, Vector};
 use cellmesh_replica::{RemovalNames, Replica};
 use parking_lot::Mutex;
@@ -84,7 +83,7 @@ impl Naming {
             replica.take_removal_names(&names, &take(&mut self.asked));
         }
         let nameless = replica.nameless_removals().over(spans.iter());
-        if nameless != self.asked && replica.allows(V8) {
+        if nameless != self.asked {
             step.send(SyncLane::Control, &Message::NamesWanted(nameless.clone()));
             self.asked = nameless;
         }
@@ -200,7 +199,7 @@ impl Inquiry {
         });
         // Actors that are no longer awaited stay in it while others are, so that it seldom changes.
         let is_new = self.asked.for_actors_of(&question) != question || (question.is_empty() && !self.asked.is_empty());
-        if is_new && replica.allows(V8) {
+        if is_new {
             step.send(SyncLane::Control, &Message::HomedWanted(question.clone()));
             self.asked = question;
         }

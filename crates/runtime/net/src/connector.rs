@@ -4,7 +4,6 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -191,7 +190,7 @@ impl Connector {
             (Tier::Core, Tier::Field) => Some(Arc::default()),
             _ => None,
         };
-        if link.peer_tier() == Tier::Core && secured.protocol >= V8 {
+        if link.peer_tier() == Tier::Core {
             link.state().book.clone_from(&self.network.book.read());
         }
         link.state().carried_by = secured.route.first().cloned();

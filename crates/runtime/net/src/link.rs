@@ -6,7 +6,6 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_settings::Identity;
 use parking_lot::{Mutex, MutexGuard};
@@ -175,7 +174,7 @@ pub(crate) struct LinkState {
 impl LinkState {
     /// Only a link between the tiers packs messages. Its second connection has no book.
     fn pack(&self, lane: Lane, message: &[u8]) -> Option<Bytes> {
-        let packs = self.meter.is_some() && self.protocol >= V8 && is_worth_packing(lane, message);
+        let packs = self.meter.is_some() && is_worth_packing(lane, message);
         packs
             .then(|| self.book.clone().filter(|_| self.outbox.keeps_to_first(lane)).unwrap_or_default().pack(message))?
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Knowledge, Position, Spans, Tier};
 use cellmesh_map::Range;
 use cellmesh_mesh::{CHECKUP_PERIOD, Checkup, View};
@@ -42,10 +41,10 @@ impl Checkups {
         let (mut progress, mut told) = (Progress::default(), None);
         loop {
             let found;
-            let look = move || ((self.take(&mut progress), self.storage.replica().allows(V8)), self, progress);
+            let look = move || (self.take(&mut progress), self, progress);
             (found, self, progress) = tokio::task::spawn_blocking(look).await.ok()?;
             if told.as_ref() != Some(&found) {
-                self.mesh.note_checkup(told.insert(found).0.clone());
+                self.mesh.note_checkup(told.insert(found).clone());
             }
             tokio::time::sleep(CHECKUP_PERIOD).await;
         }

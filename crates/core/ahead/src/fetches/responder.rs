@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Position, Spans, Vector, probe};
 use cellmesh_sync::fetch;
 
@@ -48,7 +47,7 @@ impl Said {
     pub fn for_wire(self, to: &Neighbor, ahead: &ReadAhead) -> (Note, Frame) {
         let (Self { note, frame }, replica) = (self, &ahead.overlay.replica);
         match note {
-            Note::State(more, receipts) if to.link.is_in_field() && replica.follows_unsent() && replica.allows(V8) => {
+            Note::State(more, receipts) if to.link.is_in_field() && replica.follows_unsent() => {
                 let (delta, fetched) = (&frame.keys[0], ahead.overlay.upto(&frame.keys[0].key));
                 let live = versions(&delta.units).map(|version| version.dot).collect();
                 let changes = replica.bound_changes(&delta.key, (&live, &fetched)).meet(&frame.upto);

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Knowledge, Now, Spans, without};
 use cellmesh_replica::Replica;
 use cellmesh_sync::fetch::Stream;
@@ -221,7 +220,7 @@ impl Speaker {
             self.reach.sources.insert(to.id, source);
             let channel = self.channels.entry(to.id).or_default();
             let joins_tiers = to.link.is_uplink() || to.link.is_to_holder();
-            channel.is_packed_by_link = ahead.config.links_pack && joins_tiers && ahead.overlay.replica.allows(V8);
+            channel.is_packed_by_link = ahead.config.links_pack && joins_tiers;
             channel.rest(to);
             channel.send(&Word::Greeting(tenure), &ahead.overlay.replica);
         }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Position, Tier};
 use cellmesh_map::Map;
 use cellmesh_replica::Replica;
@@ -124,7 +123,7 @@ impl Readings {
 
     /// A full disk is tried again with the board.
     pub fn save(&self, replica: &Replica) {
-        if !self.shown.is_empty() && replica.allows(V8) {
+        if !self.shown.is_empty() {
             write(replica, NOTE, &self.table.to_vec()).ok();
         }
     }
@@ -173,7 +172,7 @@ impl Readings {
         (self.has_news, self.pass_at) = (false, around.now.uptime + PASS_GAP);
         self.take_own_reading(around);
         let behind = self.weigh_words(lines, around);
-        let peers = around.peers.keys().filter(|_| around.replica.allows(V8));
+        let peers = around.peers.keys();
         let rows = Vec::from_iter(peers.map(|peer| (peer.clone(), self.rows_for(peer, &behind, board, around))));
         self.show_news();
         rows.into_iter()

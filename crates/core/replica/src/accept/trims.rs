@@ -1,6 +1,5 @@
 //! Has the data types thin out the [counts](cellmesh_crdt::COUNTS) on which a merge has left many concurrent versions.
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Key, KeyDelta, Now};
 
 use crate::{Access, Replica};
@@ -23,7 +22,7 @@ impl Replica {
     }
 
     pub(super) fn trim_crowded(&self, crowded: Crowded, now: Now) {
-        let Some(trim) = self.trim.get().filter(|_| self.allows(V8)) else { return };
+        let Some(trim) = self.trim.get() else { return };
         for (key, unit) in crowded {
             // Nothing waits for a trim. If it is refused, the unit's next merge brings another.
             _ = self.execute(&[&key], Access::Upkeep, now, |keys, _| trim(keys[0], &unit));

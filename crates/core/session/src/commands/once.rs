@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, CellId, Now, Position, Vector, probe};
 use cellmesh_forward::Work as _;
 use cellmesh_replica::{Executed, Lsn};
@@ -341,7 +340,7 @@ async fn earlier_replies(port: &Port, writes: &[(Attempt, Job)]) -> (Vec<Option<
 /// What this cell saves of another's reply.
 fn to_keep(port: &Port, job: &Job, reply: &Blob, written: Option<&Written>) -> Option<PassedOn> {
     let is_final = !reply.starts_with(b"-UNCERTAIN");
-    (is_final && reply.len() <= PASSED_ON_BYTES_MAX && port.service.executor.replica.allows(V8)).then(|| PassedOn {
+    (is_final && reply.len() <= PASSED_ON_BYTES_MAX).then(|| PassedOn {
         reply: reply.clone(),
         is_resp3: port.protocol == Protocol::Resp3,
         dots: written.map(|it| it.dots.to_vec()).unwrap_or_default(),

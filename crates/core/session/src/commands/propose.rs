@@ -2,23 +2,17 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{CellId, protocol};
+use cellmesh_crdt::CellId;
 use cellmesh_map::{Cell, Change, Refusal};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
 
 use super::mesh::refusal_of;
-use crate::settings::require_protocol;
 use crate::work::Executor;
 
 pub(crate) async fn propose(executor: Arc<Executor>, change: Change) -> Reply {
     let is_unjoined =
         |name: &CellId| executor.view.load().map.as_ref().and_then(|map| map.cell(name)).is_some_and(Cell::is_unjoined);
-    if matches!(&change, Change::Admit(name) if is_unjoined(name))
-        && let Err(refusal) = require_protocol(protocol::V8, &executor)
-    {
-        return refusal;
-    }
     let mut outcome = executor.host.propose(change.clone()).await;
     // Only the voters can say that the map lacks a name.
     if let Err(error @ ProposalError::Refused(Refusal::NoSuchCell(name))) = &outcome

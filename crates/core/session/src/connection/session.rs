@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Now, Position, probe};
 use cellmesh_forward::Sectors;
 use cellmesh_replica::Lsn;
@@ -357,7 +356,7 @@ impl Session {
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
             let (written_here, made_at, due_at) = (self.written_here, now.uptime, self.due_at(now));
-            let is_led = self.is_on_cluster_port() && self.service.executor.replica.allows(V8);
+            let is_led = self.is_on_cluster_port();
             let submission =
                 Submission { session, user, protocol, is_led, mailbox, jobs, written_here, made_at, due_at };
             self.service.forwarder.post(Letter::Jobs(submission));

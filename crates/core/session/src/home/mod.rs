@@ -18,7 +18,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Chore};
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
@@ -409,7 +408,7 @@ impl Home {
         let serves = executor.view.load().served.gaps(&span).next().is_none();
         let is_unwritable = executor.replica.health().is_err();
         let sight = Sight { serves, is_unwritable, known, fetchable: executor.ahead.goal(&span) };
-        let answer = match !self.is_own && executor.replica.allows(V8) {
+        let answer = match !self.is_own {
             true => Answer::ProbedOn(sight, executor.view.load().own_disk()),
             false => Answer::Probed(sight),
         };

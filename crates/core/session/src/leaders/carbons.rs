@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Span, Vector, probe};
 use cellmesh_map::{DiskId, Stretch};
 use cellmesh_mesh::View;
@@ -228,7 +227,7 @@ impl Carbons {
         let outcomes = self.line.collect(waker);
         let has_answers = !outcomes.is_empty();
         outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome, now));
-        let view = (has_clients && executor.replica.allows(V8)).then(|| executor.view.load());
+        let view = has_clients.then(|| executor.view.load());
         if let Some(view) = view.filter(|view| !view.linked.is_empty()) {
             let sheets = self.tracer.as_mut().and_then(Tracer::read);
             if has_answers || sheets.as_ref().is_none_or(|it| !it.is_empty()) || self.due_at.is_some_and(|at| at <= now)
@@ -334,7 +333,7 @@ impl Executor {
     pub fn keep_carbon(&self, writer: &CellId, carbon: &Blob, now: Now) -> Ran {
         let (sender, had_any) =
             ((writer.clone(), self.view.load().disk_of(writer).map(|it| it.0)), self.replica.has_carbons());
-        let lsn = self.replica.allows(V8).then(|| self.replica.keep_carbon(sender, carbon, now)).flatten();
+        let lsn = self.replica.keep_carbon(sender, carbon, now);
         if !had_any {
             self.leaders.wake();
         }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Border, CellId, Dot, Position, Vector, overlap};
 use cellmesh_map::{Range, Stretch};
 use cellmesh_replica::Serial;
@@ -176,7 +175,6 @@ impl Executor {
                 return Some(Awaited::Sync);
             }
         }
-        self.replica.allows(V8).then_some(())?;
         Some(self.await_notice(write, place.1, range, homes))
     }
 

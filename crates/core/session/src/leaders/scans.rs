@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
@@ -111,7 +110,7 @@ fn saved<T: DeserializeOwned + Default>(replica: &Replica, name: &[u8]) -> Resul
 impl State {
     /// A cell whose disk has failed still lists.
     fn save_shared_out(&mut self, replica: &Replica) {
-        if self.shared_out != self.saved_shared_out && replica.allows(V8) {
+        if self.shared_out != self.saved_shared_out {
             let value = postcard::to_stdvec(&self.shared_out).expect("notes are plain data").into();
             if replica.put_notes_in_reserve(vec![Note { name: SHARED_OUT_NOTE.into(), value: Some(value) }]).is_ok() {
                 self.saved_shared_out = self.shared_out.clone();

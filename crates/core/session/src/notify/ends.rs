@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, Blob, Dot, Now, Tier};
 use cellmesh_replica::{Lsn, Note, Replica};
 
@@ -66,7 +65,7 @@ fn open_name(run: Actor) -> Blob {
 /// Logs that a core cell's run is open. A full disk takes that once, since it closes none.
 pub(super) fn open_run(executor: &Executor) -> Option<Lsn> {
     let replica = &executor.replica;
-    (!executor.is_field() && replica.allows(V8)).then_some(())?;
+    (!executor.is_field()).then_some(())?;
     replica.put_notes_in_reserve(vec![Note { name: open_name(replica.actor()), value: Some(Blob::new(&[0])) }]).ok()
 }
 

@@ -4,14 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
 use cellmesh_map::Cell;
 use cellmesh_mesh::{LostDisk, View};
 use itertools::Itertools;
 
 use super::messages::FOR_PUBLISHING;
-use super::recent::{GAP_MAX, REPEAT_AGE_MAX};
+use super::recent::GAP_MAX;
 use super::turns::Point;
 use super::wire::{Ask, Loss};
 use super::{Notifier, Publication};
@@ -60,11 +59,6 @@ impl Notifier {
     /// Tells these cells the last number that has come of each run. It may still be on its way to them.
     pub(super) fn tell_had(&mut self, hops: &[CellId], now: Now) {
         let lasts = self.messages.turns.ends().into_iter().map(|(actor, last, _)| last.loss(actor, now.uptime));
-        if !self.executor.replica.allows(V8) {
-            // A cell of 0.7 would not wait for a young one, and has forgotten an old one.
-            let is_lost = |it: &Loss| (GAP_MAX..REPEAT_AGE_MAX).contains(&Duration::from_millis(it.age_ms.into()));
-            return lasts.filter(is_lost).for_each(|loss| self.pass_loss(hops, &loss, None));
-        }
         let lasts = lasts.map(|it| (it.stamp, it.age_ms)).collect_vec();
         let known = now.uptime + self.messages.baseline.as_ref().map_or(Duration::ZERO, |it| it.reach);
         for cell in hops {

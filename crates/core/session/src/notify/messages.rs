@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Actor, CellId, Dot, Now, Tier, Vector};
 use cellmesh_types::glob_matches;
 use itertools::Itertools;
@@ -481,7 +480,7 @@ impl Notifier {
                 continue;
             }
             let own_number = stamp.filter(|it| it.actor == self.executor.replica.actor()).map(|it| it.sequence);
-            let mut follows_ms = publication.follows_ms.filter(|_| self.executor.replica.allows(V8));
+            let mut follows_ms = publication.follows_ms;
             if let Some(number) = own_number.filter(|_| self.post.tier == Tier::Field) {
                 let first = *self.uplink.first_sent.get_or_insert(number);
                 // It was published in the dark, and later ones have gone without it.

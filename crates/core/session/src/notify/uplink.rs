@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, CellId, Dot, Now, Tier};
 use itertools::Itertools;
 
@@ -103,7 +102,7 @@ impl Notifier {
         self.uplink.first_sent.take_if(|_| !is_gap_short);
         self.uplink.found_at = now;
         let cell = cell.clone();
-        if is_gap_short && !self.messages.heard.is_empty() && self.executor.replica.allows(V8) {
+        if is_gap_short && !self.messages.heard.is_empty() {
             let away = self.uplink.last_gap + if self.uplink.was_silent { GAP_MAX } else { Duration::ZERO };
             self.post.ask(&cell, FOR_PUBLISHING, Ask::Away(away.as_millis() as u32));
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, CellId, Now, Position, probe, protocol};
+use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
 use cellmesh_replica::{Lsn, Note, Refusal};
 use cellmesh_types::{Command, Look};
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ impl Claim {
     #[inline]
     pub fn open(executor: &Arc<Executor>, (command, job): (&Command, &mut Job), now: Now) -> Option<Self> {
         let Work::Script(script) = &mut job.work else { return None };
-        (script.decided_at.is_some() && command.can_be_undone() && executor.replica.allows(protocol::V8)).then(|| {
+        (script.decided_at.is_some() && command.can_be_undone()).then(|| {
             let (executor, ticket, positions) = (executor.clone(), executor.tokens.new_ticket(), job.positions.clone());
             executor.claims.unsaved.lock().insert(ticket, Fate::Open);
             script.steps.push(Step::Claim(ticket));

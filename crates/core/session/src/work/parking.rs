@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Now, Position, Vector, probe, protocol};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Now, Position, Vector, probe};
 use cellmesh_forward::succession_at;
 use cellmesh_replica::{Access, Note, Refusal};
 use cellmesh_types::parked;
@@ -97,7 +97,6 @@ impl Executor {
         dot.actor != self.replica.actor()
             && self.view.load().serves(at)
             && !self.replica.published().knowledge.covers(&Border::around_key(at, key), &Vector::from_iter([dot]))
-            && self.replica.allows(protocol::V8)
     }
 
     pub(super) fn whereabouts(&self, key: &[u8], dot: Dot) -> Whereabouts {

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_replica::{Access, Notes};
 use cellmesh_resp::Reply;
@@ -77,7 +76,7 @@ impl Program {
     /// The error is that of a program which runs out of time or memory before.
     pub fn first_key(&self, executor: &Executor, now: Now) -> Result<Option<FirstKey>, String> {
         let has = |word: &str| self.source.windows(word.len()).any(|part| part == word.as_bytes());
-        if !self.keys.is_empty() || !has("call") || !executor.replica.allows(V8) {
+        if !self.keys.is_empty() || !has("call") {
             return Ok(None);
         }
         let mut trial = Trial::default();

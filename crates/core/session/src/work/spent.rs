@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Key, KeyDelta, Now, Position, probe, protocol};
+use cellmesh_crdt::{Blob, Key, KeyDelta, Now, Position, probe};
 use cellmesh_map::Map;
 use cellmesh_replica::{Access, Note, Notes, Refusal};
 use cellmesh_types::Command;
@@ -80,7 +80,7 @@ impl Executor {
     /// Whether the elements that this command takes are to be noted.
     #[inline]
     pub(super) fn spends(&self, command: &Command) -> bool {
-        self.is_field() && command.gives_elements() && self.replica.allows(protocol::V8)
+        self.is_field() && command.gives_elements()
     }
 
     /// Notes what some work has given, in its own record.

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Span, Vector};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Access, Lsn};
@@ -81,7 +80,7 @@ impl Executor {
     /// Whether it ever waits for stragglers.
     #[inline]
     pub fn claims_stragglers(&self) -> bool {
-        !self.is_field() && self.host.sends_writes() && self.replica.allows(V8)
+        !self.is_field() && self.host.sends_writes()
     }
 
     /// Whether a deadline that this key got now would wait for stragglers.

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, Spans, Vector, overlap, probe};
 use cellmesh_replica::{Feed, Origin, Record, Replica, Source, Weighed};
 use itertools::Itertools;
@@ -211,7 +210,7 @@ impl Tail {
     pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize, share: &Share) -> Vec<Span> {
         self.feed.arm();
         (self.has_stopped_short, self.run_weight_max) = (false, weight_max / 4);
-        let may_share = config.is_to_holder && !config.keeps_transactions_whole && replica.allows(V8);
+        let may_share = config.is_to_holder && !config.keeps_transactions_whole;
         let share = may_share.then_some(share);
         let (mut lost, head) = (Vec::new(), replica.published().history.end);
         while let Some(from) = self.cursor().filter(|from| *from < head) {

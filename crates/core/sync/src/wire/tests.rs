@@ -54,7 +54,7 @@ fn parcel() -> impl Strategy<Value = Parcel> {
         let span = if keys.is_empty() { Border::before(Position(start))..Border::End } else { RING.clone() };
         let summary = summary.map(|(set, symbols)| Summary::of(&set, symbols));
         // Some name listed items, and some name keys and items that are not listed.
-        let listed = upto.dots().flat_map(|dot| keys.iter().flat_map(move |delta| Removal::of_write(delta, dot, true)));
+        let listed = upto.dots().flat_map(|dot| keys.iter().flat_map(move |delta| Removal::of_write(delta, dot)));
         let unlisted = |it: Removal| {
             let key = Blob::new(&it.key[..it.key.len().saturating_sub(start as usize % 2)]);
             Removal { position: Position::of(&key), key, item: Some(("unit".into(), "part".into())), ..it }

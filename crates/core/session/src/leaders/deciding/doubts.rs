@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe, protocol};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, Vector, probe};
 use cellmesh_map::{DiskId, Map, Status, Stretch};
 use cellmesh_replica::{Lsn, Note, Refusal, Replica};
 use itertools::Itertools;
@@ -249,10 +249,8 @@ impl Executor {
             let stretch = if state.noted.len() + noted.len() < NOTED_KEYS_MAX { point } else { hash_slot };
             let is_new = !both.iter().any(|it| state.noted.contains(it)) && noted.insert(stretch);
             drop(state);
-            if self.replica.allows(protocol::V8) {
-                let take = Take { dot: next_in(&span_of(key)), seen: seen_in(&span_of(key)), pledge: None };
-                minutes.watched.push((point.start, seat.clone(), take));
-            }
+            let take = Take { dot: next_in(&span_of(key)), seen: seen_in(&span_of(key)), pledge: None };
+            minutes.watched.push((point.start, seat.clone(), take));
             if is_new {
                 let span = if stretch == point { span_of(key) } else { stretch.span() };
                 let dot = next_in(&span);
