@@ -12,7 +12,7 @@ use crate::{Chunk, Error, Limits};
 /// The frames that bring the snapshot's cell up to the chunk within `span`, which must lie in the chunk's.
 ///
 /// They hold for any later state of that cell too, since their `base` is the snapshot's knowledge. A chunk with a base
-/// names all its removals, so it may also build on what the cell has `staged`.
+/// names all its removals, so it may also build on what the cell has `staged`, unless it only [demands](Chunk::demanding).
 pub fn frames<'a>(
     (snapshot, staged): (&'a Snapshot, &Knowledge),
     chunk: &'a Chunk,
@@ -21,7 +21,11 @@ pub fn frames<'a>(
 ) -> impl Iterator<Item = Result<Frame, Error>> + use<'a> {
     let behind = snapshot.knowledge().pieces(span).into_iter().filter(|(_, known)| !known.covers(&chunk.known));
     let with_base = |(span, known): (Span, Vector)| {
-        let known = if staged.covers(&span, &chunk.base) { known.join(&chunk.base) } else { known };
+        let known = if chunk.base != chunk.known && staged.covers(&span, &chunk.base) {
+            known.join(&chunk.base)
+        } else {
+            known
+        };
         (span, known)
     };
     Vec::from_iter(behind.map(with_base)).into_iter().flat_map(move |(mut rest, known)| {

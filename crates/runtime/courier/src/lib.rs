@@ -5,11 +5,13 @@
 //! when it is read twice, late, in part, or beside a live link, for the same reasons that a frame is.
 
 mod chunk;
+mod cut_keys;
 mod difference;
 mod file;
 mod unstored;
 
 pub use chunk::{Chunk, Limits, chunks};
+pub use cut_keys::CutKeys;
 pub use difference::frames;
 pub use file::{Label, Reader, Record, Writer};
 pub use unstored::unstored;

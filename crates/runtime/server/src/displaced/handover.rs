@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_courier::{Label, Reader, Record, Writer};
+use cellmesh_courier::{CutKeys, Label, Reader, Record, Writer};
 use cellmesh_crdt::{CellId, Knowledge, Packed, Position, RING, Spans, Tier};
 use cellmesh_durable::{named, persist, sync};
 use cellmesh_replica::{Claim, Replica, VoucherChecker, VoucherGiver};
@@ -157,8 +157,14 @@ impl Handovers {
         let map = self.intake.view.borrow().map.clone().context("this cell has no map yet")?;
         let (replica, mut file) = (self.intake.storage.replica(), File::open(path)?);
         let label = Label::read(&mut file)?;
-        let (mut reader, mut is_whole) = (Reader::new(file, &self.key, &label), true);
+        let (mut reader, mut is_whole, mut cut_keys) = (Reader::new(file, &self.key, &label), true, CutKeys::default());
         let source = cellmesh_sync::source_of(&self.cell);
+        let mut merge = |record: Record| {
+            let spans = record.spans();
+            let merged = self.intake.merge_granted(&map, (&spans, &spans), source, &record)?;
+            is_whole &= merged.left_out.is_empty() || !matches!(record, Record::Chunk(_));
+            anyhow::Ok(())
+        };
         loop {
             let record = reader.read()?;
             // The label is known to be genuine only now.
@@ -167,12 +173,12 @@ impl Handovers {
                 Record::End => break,
                 Record::Vouchers(all) => VoucherChecker::new(self.cell.clone(), Tier::Field).take(all, replica),
                 record => {
-                    let spans = record.spans();
-                    let merged = self.intake.merge_granted(&map, (&spans, &spans), source, &record)?;
-                    is_whole &= merged.left_out.is_empty() || !matches!(record, Record::Chunk(_));
+                    cut_keys.note(&record);
+                    merge(record)?;
                 }
             }
         }
+        cut_keys.demands().try_for_each(merge)?;
         ensure!(is_whole, "it has writes to ranges that this cell does not hold yet, or any more");
         Ok(())
     }
