@@ -31,14 +31,8 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Has that cover these positions too, if it may.
     fn widen(&mut self, found: &[Position]) -> Result<(), Failure>;
 
-    /// Whether it only adds to numbers, so that it ends the same before and after other such work.
-    fn is_sum(&self) -> bool;
-
-    /// The name of its command, if it only sets values with that one.
-    fn assignment(&self) -> Option<&'static str>;
-
-    /// Whether it ends as if it ran after an [assignment](Self::assignment) of this name, also if it has not seen that.
-    fn overrides(&self, assignment: &str) -> bool;
+    /// What its commands do to their keys. This reads all of it, so the router asks once for each request.
+    fn nature(&self) -> Nature;
 
     /// Whether its replica may have to ask other cells before it can start.
     fn is_slow_to_start(&self) -> bool;
@@ -54,9 +48,6 @@ pub trait Work: Serialize + DeserializeOwned {
 
     /// Whether it reads under `STRICT`.
     fn is_strict(&self) -> bool;
-
-    /// Whether it may add an element that a later pop hands out.
-    fn enqueues(&self) -> bool;
 
     /// Whether its write gives its client an element, which may name other keys.
     fn hands_out(&self) -> bool;
@@ -75,6 +66,24 @@ pub trait Work: Serialize + DeserializeOwned {
 
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;
+}
+
+/// What the router must know of some work at each of its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Nature {
+    /// Whether it only adds to numbers, so that it ends the same before and after other such work.
+    pub is_sum: bool,
+    /// The name of its command, if it only sets values with that one.
+    pub assignment: Option<&'static str>,
+    /// Whether it may add an element that a later pop hands out.
+    pub enqueues: bool,
+}
+
+impl Nature {
+    /// Whether it ends as if it ran after an assignment of this name, also if it has not seen that.
+    pub fn overrides(self, earlier: &str) -> bool {
+        self.assignment.is_some_and(|own| own == "set" || (own == earlier && own != "append"))
+    }
 }
 
 /// A user, as a cell shows one to a core cell.

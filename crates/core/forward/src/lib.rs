@@ -41,7 +41,7 @@ pub use asking::{
 };
 pub use config::Config;
 pub use gauge::LagGauge;
-pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
+pub use job::{Failure, Goal, Job, Login, Nature, Outcome, Ticket, Work, Written, decode_value};
 pub use lists::{begin_message, decode_metered, metered_list};
 pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};

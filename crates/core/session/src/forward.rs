@@ -1,13 +1,13 @@
 //! Forwarding, for this crate's kinds of work.
 
 use cellmesh_crdt::{Blob, Position};
+use cellmesh_forward::Nature;
 pub(crate) use cellmesh_forward::{
     Failure, Goal, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written, decode_value,
 };
 use cellmesh_map::Stretch;
 use cellmesh_resp::is_one_reply;
 use cellmesh_types::Command;
-use itertools::Itertools;
 
 use crate::access::User;
 use crate::connection::ReadMode;
@@ -87,23 +87,26 @@ impl cellmesh_forward::Work for Work {
         }
     }
 
-    fn is_sum(&self) -> bool {
-        let mut commands = self.commands().map(|(command, _)| command).filter(|command| command.is_write).peekable();
-        commands.peek().is_some() && commands.all(is_sum) && !self.has_program()
-    }
-
-    fn assignment(&self) -> Option<&'static str> {
+    fn nature(&self) -> Nature {
+        if self.has_program() {
+            return Nature { enqueues: true, ..Nature::default() };
+        }
         let writes = self.commands().filter(|(command, _)| command.is_write);
-        let mut names = writes.map(|(command, args)| match (command.name, args.len()) {
-            ("set", 3) | ("mset", _) => Some("set"),
-            ("zadd", 4) | ("append" | "hset" | "sadd" | "edge.add", _) => Some(command.name),
-            _ => None,
+        let each = writes.map(|(command, args)| Nature {
+            is_sum: is_sum(command),
+            assignment: match (command.name, args.len()) {
+                ("set", 3) | ("mset", _) => Some("set"),
+                ("zadd", 4) | ("append" | "hset" | "sadd" | "edge.add", _) => Some(command.name),
+                _ => None,
+            },
+            enqueues: !command.only_removes && matches!(command.group(), "list" | "set" | "sortedset" | "stream"),
         });
-        names.all_equal_value().ok().flatten().filter(|_| !self.has_program())
-    }
-
-    fn overrides(&self, assignment: &str) -> bool {
-        self.assignment().is_some_and(|own| own == "set" || (own == assignment && own != "append"))
+        let all = each.reduce(|all, one| Nature {
+            is_sum: all.is_sum && one.is_sum,
+            assignment: all.assignment.filter(|_| all.assignment == one.assignment),
+            enqueues: all.enqueues || one.enqueues,
+        });
+        all.unwrap_or_default()
     }
 
     fn is_slow_to_start(&self) -> bool {
@@ -153,12 +156,6 @@ impl cellmesh_forward::Work for Work {
 
     fn is_undone_if_given_up(&self) -> bool {
         self.script().is_some_and(|script| script.claim().is_some()) && self.is_waiting_pop()
-    }
-
-    fn enqueues(&self) -> bool {
-        let adds = |it: &Command| it.is_write && !it.only_removes;
-        self.has_program()
-            || self.commands().any(|(it, _)| adds(it) && matches!(it.group(), "list" | "set" | "sortedset" | "stream"))
     }
 
     fn hands_out(&self) -> bool {

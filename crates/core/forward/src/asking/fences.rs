@@ -153,11 +153,11 @@ impl Fences {
 
     /// Whether this write must wait. The order of two sums makes no difference.
     #[inline]
-    pub fn hold_up<W: Work>(&self, Request { job, session, .. }: &Request<W>) -> bool {
+    pub fn hold_up<W: Work>(&self, request @ Request { job, session, .. }: &Request<W>) -> bool {
         if self.is_empty() {
             return false;
         }
-        let (is_sum, places) = (job.work.is_sum(), job.places());
+        let (is_sum, places) = (request.nature().is_sum, job.places());
         let mut fences = places.iter().flat_map(|place| self.standing_in(place.stretch));
         job.work.is_walk() || fences.any(|fence| fence.binds(*session, &self.untold) && !(is_sum && fence.is_sum))
     }
@@ -168,11 +168,10 @@ impl Fences {
     #[inline]
     pub fn doubts_for<W: Work>(
         &mut self,
-        job: &Job<W>,
-        session: SessionId,
+        request: &Request<W>,
         (server, link): (PeerIndex, Option<u64>),
     ) -> Vec<Fence> {
-        let mut found = Vec::new();
+        let (job, session, mut found) = (&request.job, request.session, Vec::new());
         if self.doubts.is_empty() {
             return found;
         }
@@ -183,8 +182,8 @@ impl Fences {
         for (stretch, near) in stretches.flat_map(|stretch| Place::near(stretch).map(move |near| (stretch, near))) {
             for ((_, ask), doubt) in self.doubts.range_mut(of_any_ask(near)).filter(|((at, _), _)| at.meets(stretch)) {
                 let (fence, is_heard) = (doubt.fence, doubt.concern == Concern::OwnSession);
-                let may_pass = (fence.is_sum && job.work.is_sum())
-                    || fence.assignment.is_some_and(|earlier| job.work.overrides(earlier))
+                let may_pass = (fence.is_sum && request.nature().is_sum)
+                    || fence.assignment.is_some_and(|earlier| request.nature().overrides(earlier))
                     || (is_heard && fence.session != session)
                     || !fence.binds(session, &self.untold);
                 // The write's own replica runs the two in order, unless it has started again.

@@ -23,9 +23,10 @@ impl Routes {
     #[cold]
     pub(super) fn can_stay<W: Work>(&self, job: &Job<W>, peers: &Destinations<W>, now: Duration) -> bool {
         let is_bound_elsewhere = matches!(&job.goal, Goal::RunAt(cell) if *cell != peers[HERE].name);
+        let follows_causes = job.work.follows_causes();
         let needs_no_link = |position: &Position| {
             let (route, key, place) = (&self.list[self.at(*position)], around(*position), Place::at(*position).stretch);
-            let may_fetch = || job.work.follows_causes() && (job.work.is_strict() || !(self.is_current)(&key, now));
+            let may_fetch = || follows_causes && (job.work.is_strict() || !(self.is_current)(&key, now));
             route.own == Own::Serves
                 && route.words.get(&HERE) != Some(&false)
                 && route.lags

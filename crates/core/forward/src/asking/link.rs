@@ -26,7 +26,7 @@ use super::standing::Health;
 use super::tally::Report;
 use crate::config::steering::{LATE, TURN};
 use crate::wire::{self, FlightId, Item, Order, QUICK_STREAMS};
-use crate::{Ask, Cause, Config, Failure, Login, Run, STREAMS, Work};
+use crate::{Ask, Cause, Config, Failure, Login, Nature, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -446,10 +446,9 @@ impl<W: Work> LinkForwarder<W> {
                 return None;
             };
             if request.job.is_write && !request.job.work.is_undone_if_given_up() {
-                let (places, work) = (fences::places(&request.job), &request.job.work);
+                let (places, Nature { is_sum, assignment, .. }) = (fences::places(&request.job), request.nature());
                 let (ends_at, session) = (request.lease.ends_at + request.grace, request.session);
-                let (end_ms, is_sum, assignment) =
-                    (self.leases.peer_unix_ms_at(ends_at), work.is_sum(), work.assignment());
+                let end_ms = self.leases.peer_unix_ms_at(ends_at);
                 let (disk, order) = (disk_at(request.sent_at), request.order);
                 let fence = Fence { ends_at, end_ms, peer, disk, session, order, is_sum, assignment };
                 fences.raise(&places, (self.facts.id, number as u64), fence);

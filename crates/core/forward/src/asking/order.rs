@@ -38,11 +38,12 @@ fn tag_start(position: Position) -> Position {
 }
 
 impl Sides {
-    /// Where the writes are under way that must come before a job: if it enqueues an element, all those to its tags.
+    /// Where the writes are under way that must come before a request: if it enqueues an element, all those to its tags.
     #[inline]
-    pub fn of_causes<W: Work>(&self, job: &Job<W>) -> impl Iterator<Item = Option<PeerIndex>> {
+    pub fn of_causes<W: Work>(&self, request: &Request<W>) -> impl Iterator<Item = Option<PeerIndex>> {
+        let job = &request.job;
         let tags = job.positions.iter().filter(|_| job.is_write).filter_map(|at| self.tags.get(&tag_start(*at)));
-        tags.filter(|_| job.work.enqueues()).map(|(side, _)| *side)
+        tags.filter(|_| request.enqueues()).map(|(side, _)| *side)
     }
 
     #[inline]

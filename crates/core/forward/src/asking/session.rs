@@ -3,12 +3,13 @@
 //! Requests on one key stay in order because they take one stream to one replica. When that would no longer hold, the
 //! session's next request waits until all that it has sent is answered. No other session waits with it.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Knowledge, Position, probe};
+use cellmesh_crdt::{Knowledge, Position, Spans, probe};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 
@@ -22,7 +23,7 @@ use super::routes::{Routes, Way};
 use super::standing::Standing;
 use crate::config::steering::{REST_PER_STALL, WALK_REST};
 use crate::wire::{QUESTION_STREAM, WALK_STREAM};
-use crate::{Cause, Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
+use crate::{Cause, Failure, Goal, Job, Login, Mailbox, Nature, Outcome, SessionId, Ticket, Work};
 
 /// A session remembers when it was last answered in each of this many parts of the ring.
 const SECTOR_BITS: u32 = 6;
@@ -52,6 +53,7 @@ impl Course {
 /// A job of one session. It changes hands six times, so it is boxed.
 pub(super) struct Request<W> {
     pub job: Job<W>,
+    pub nature: OnceCell<Nature>,
     pub session: SessionId,
     pub ticket: Ticket,
     pub protocol: Protocol,
@@ -94,6 +96,17 @@ pub(super) struct Request<W> {
 }
 
 impl<W: Work> Request<W> {
+    #[inline]
+    pub fn nature(&self) -> Nature {
+        *self.nature.get_or_init(|| self.job.work.nature())
+    }
+
+    /// Whether it is a write that may add an element for a later pop.
+    #[inline]
+    pub fn enqueues(&self) -> bool {
+        self.job.is_write && self.nature().enqueues
+    }
+
     /// Whether it is for a named cell. Such a request belongs to no flight.
     #[inline]
     pub fn is_question(&self) -> bool {
@@ -109,10 +122,8 @@ impl<W: Work> Request<W> {
     /// Whether it could show what this other one does.
     pub fn could_show(&self, write: &Self) -> bool {
         let (job, other) = (&self.job, &write.job);
-        let others = other.places();
-        job.work.is_walk()
-            || other.work.is_walk()
-            || job.places().iter().any(|at| others.iter().any(|it| it.meets(at.stretch)))
+        let others = Spans::from_iter(other.places().iter().map(|place| place.stretch.span()));
+        job.work.is_walk() || other.work.is_walk() || job.places().iter().any(|at| others.overlaps(&at.stretch.span()))
     }
 
     /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
@@ -316,7 +327,7 @@ impl<W: Work> Session<W> {
         if request.job.is_write {
             let mut is_fenced = peers.fences.hold_up(&request);
             let link = peers[peer].link.as_ref().map(|link| link.facts.id);
-            for doubt in peers.fences.doubts_for(&request.job, self.id, (peer, link)) {
+            for doubt in peers.fences.doubts_for(&request, (peer, link)) {
                 let is_own = doubt.session == self.id;
                 is_own.then(|| peers.want(doubt.peer, now));
                 let may_return = peers.is_dialing(doubt.peer, now) || now < doubt.ends_at + peers.config.dial_wait;
@@ -384,7 +395,7 @@ impl<W: Work> Session<W> {
                     || (course == Course::Led && self.sides.has_tag_elsewhere(request.job.positions[0], peer))
                     || (!peers.is_field
                         && peer != HERE
-                        && self.sides.of_causes(&request.job).any(|side| side != Some(peer)))
+                        && self.sides.of_causes(&request).any(|side| side != Some(peer)))
             };
             let keeps_order =
                 flight.is_only_at(peer) || (is_beside && !could_overtake()) || planted::on(Bug::OvertakenRequest);
@@ -440,7 +451,7 @@ impl<W: Work> Session<W> {
         let (mut floor, mut lacks_base) = (Knowledge::default(), false);
         if course != Course::StaysHere {
             indexes.iter().for_each(|index| lacks_base |= routes.tell_base(*index, (peer, stream), peers, now));
-            floor = routes.floor_lacked(&request.job, &indexes, peer, peers);
+            floor = routes.floor_lacked(&request, &indexes, peer, peers);
         }
         request.has_floor = !floor.is_empty();
         request.may_be_held = request.has_floor || (lacks_base && !is_spared);

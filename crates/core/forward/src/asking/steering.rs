@@ -93,7 +93,7 @@ impl Route {
             .iter()
             .find_map(|at| sides.of(*at))
             .or_else(of_cell)
-            .or_else(|| sides.of_causes(job).next()?);
+            .or_else(|| sides.of_causes(request).next()?);
         // A moment of silence frees no key. A slow home does, since it would always have a busy key's last write.
         let pin = pin
             .filter(|peer| *peer == server || (self.may_ask(*peer, peers) && peers.standing(*peer) == Standing::Sound));
@@ -109,18 +109,18 @@ impl Route {
             }
         }
         let present = pin.unwrap_or(server);
-        let cost = self.cost(job, present, peers, now);
+        let cost = self.cost(request, present, peers, now);
         if cost <= MARGIN {
             return way_to(present);
         }
         let other = match present == server {
-            _ if request.has_come_back => self.best(job, cost, peers, now),
+            _ if request.has_come_back => self.best(request, cost, peers, now),
             true => leader.or_else(|| self.rival(peers, now)),
             false => Some(server),
         };
         // What the other must still be sent only adds to its cost, so that is looked up last.
         let other = other.filter(|other| *other != present && self.pace_of(*other, job.is_write, peers, now) < cost);
-        match other.map(|other| (other, self.cost(job, other, peers, now))) {
+        match other.map(|other| (other, self.cost(request, other, peers, now))) {
             Some((other, its)) if pin.is_none() && its < cost => {
                 // The first write to a home waits until this cell's disk has noted that.
                 let may_go = !job.is_write
@@ -160,7 +160,7 @@ impl Route {
     /// The home that is expected to answer first, if that is within this time.
     pub(super) fn best<W: Work>(
         &self,
-        job: &Job<W>,
+        request: &Request<W>,
         time: Duration,
         peers: &Destinations<W>,
         now: Duration,
@@ -168,9 +168,9 @@ impl Route {
         let will_do =
             |peer: &PeerIndex| (self.server == Some(*peer) && peers.is_linked(*peer)) || self.is_fit(*peer, peers);
         let homes = self.homes().map(|home| home.peer).filter(will_do);
-        let quick = homes.filter(|peer| self.pace_of(*peer, job.is_write, peers, now) < time);
+        let quick = homes.filter(|peer| self.pace_of(*peer, request.job.is_write, peers, now) < time);
         quick
-            .map(|peer| (self.cost(job, peer, peers, now), peer))
+            .map(|peer| (self.cost(request, peer, peers, now), peer))
             .min()
             .filter(|(cost, _)| *cost < time)
             .map(|(_, peer)| peer)
@@ -192,11 +192,11 @@ impl Route {
         if self.server == Some(peer) { expected } else { expected * FACTOR + MARGIN }
     }
 
-    /// The same for a job. That home must first get what others have just shown, which takes longer the more homes pass it on.
+    /// The same for a request. That home must first get what others have just shown, which takes longer the more homes pass it on.
     #[inline]
-    fn cost<W: Work>(&self, job: &Job<W>, peer: PeerIndex, peers: &Destinations<W>, now: Duration) -> Duration {
-        let link = peers[peer].link.as_ref().expect("only a linked home is weighed");
-        let place = |at| if job.is_write && job.work.enqueues() { Place::tag_of(at) } else { Place::at(at) };
+    fn cost<W: Work>(&self, request: &Request<W>, peer: PeerIndex, peers: &Destinations<W>, now: Duration) -> Duration {
+        let (job, link) = (&request.job, peers[peer].link.as_ref().expect("only a linked home is weighed"));
+        let place = |at| if request.enqueues() { Place::tag_of(at) } else { Place::at(at) };
         let shown_at = job
             .positions
             .iter()

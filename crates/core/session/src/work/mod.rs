@@ -25,6 +25,7 @@ mod watch;
 
 pub(crate) use answered::{Answered, Copies, Counted, Disks, Writes};
 use cellmesh_ahead::Freshness;
+use cellmesh_crdt::planted::{self, Chore};
 use cellmesh_crdt::{Blob, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
@@ -205,6 +206,7 @@ impl Script {
 }
 
 fn parse(request: &[u8]) -> Option<(&'static Command, Args<'_>)> {
+    planted::count_chore(Chore::Parsing);
     let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
     Some((Command::find(args.first()?)?, args))
 }

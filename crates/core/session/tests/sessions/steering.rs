@@ -320,3 +320,36 @@ fn a_folded_floor_that_no_home_in_reach_has_is_given_up_though_the_route_awaits_
     let (longest, _) = fold_floors(&mut world, depot);
     assert!(longest < LATE * 3, "{longest:?}");
 }
+
+#[test]
+fn a_request_is_not_read_again_for_each_of_its_keys() {
+    const KEYS: u32 = 200;
+    let each = |text: &str| (0..KEYS).map(|key| text.replace('#', &format!("{{t}}{key}"))).join(" ");
+    let requests = [
+        (format!("MSET {}", each("# 1")), 1),
+        (format!("MSETNX {}", each("# 1")), 1),
+        (format!("MSETEX {KEYS} {} EX 100", each("# 1")), 1),
+        (format!("MGET {}", each("#")), 1),
+        (format!("DEL {}", each("#")), 1),
+        (format!("MESH ONCE token DEL {}", each("#")), 1),
+        (format!("SUNIONSTORE {}", each("#")), 1),
+        (format!("LMPOP {KEYS} {} LEFT", each("#")), 1),
+        (format!("MULTI; {} EXEC", each("INCR #;")), KEYS),
+        (format!("MULTI; {} EXEC", each("RPUSH # 1;")), KEYS),
+        (format!("WATCH {}; MULTI; {} EXEC", each("#"), each("SET # 1;")), KEYS),
+    ];
+    for (request, command_count) in requests {
+        // After a late answer both homes have answered for the range, so each request has floors and is weighed.
+        let (mut world, [depot, server, _]) = settle();
+        world.hold_answers(server, depot, LATE);
+        assert_eq!(world.run_at(depot, "GET {t}old"), "1");
+        let client = world.connect(depot);
+        world.run(client, &format!("DEL {}", each("#")));
+        let before = chore_count(Chore::Parsing);
+        world.send(client, &request);
+        world.pass(LATE * 5);
+        assert_ne!(world.take(client), "");
+        let times = (chore_count(Chore::Parsing) - before) / command_count;
+        assert!(times < KEYS / 2, "{request:.20} is read {times} times");
+    }
+}

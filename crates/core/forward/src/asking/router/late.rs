@@ -53,7 +53,7 @@ impl<W: Work> Router<W> {
             let (read_count, may_stall) = (session.flight.only_reads_at(peer), session.may_stall(now));
             if may_move
                 && (may_stall || read_count.is_some())
-                && self.routes.list[index].best(&request.job, waited, &self.peers, now).is_some_and(|best| best != peer)
+                && self.routes.list[index].best(request, waited, &self.peers, now).is_some_and(|best| best != peer)
             {
                 movable.insert(request.session, (read_count, may_stall));
             }
