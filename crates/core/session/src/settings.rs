@@ -10,7 +10,6 @@ use cellmesh_crdt::{Blob, CellId, Now, protocol};
 use cellmesh_map::{Change, Map, Refusal, Revision, Setting, Settings};
 use cellmesh_mesh::ProposalError;
 use cellmesh_resp::Reply;
-use cellmesh_types::UNFINISHED_UPGRADE;
 use itertools::Itertools;
 
 use crate::access::{Account, Accounts, DEFAULT_USER, USER_PREFIX, put_account, revision_of};
@@ -59,7 +58,8 @@ pub(crate) fn check_field_cell(name: &CellId, map: &Map) -> Result<(), String> {
 
 /// Refuses a command that stores or sends what this protocol has brought, until the upgrade to it is finished.
 pub(crate) fn require_protocol(protocol: u8, executor: &Executor) -> Result<(), Reply> {
-    executor.replica.allows(protocol).then_some(()).ok_or_else(|| Reply::error(UNFINISHED_UPGRADE))
+    let refusal = || Reply::error("ERR this command works only after MESH UPGRADE FINISH");
+    executor.replica.allows(protocol).then_some(()).ok_or_else(refusal)
 }
 
 /// An operator's change.

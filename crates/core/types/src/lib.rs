@@ -56,8 +56,7 @@ pub use expiry::{
 };
 pub use fields::{Fields, Found, Prospect, TooBroad, with_units};
 pub use finals::{
-    KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT, UNFINISHED_UPGRADE, forget_unsealed, fuse_final, is_sealed, may_concern_seals,
-    shown_change,
+    KEY_SEAL_UNIT, SEALED_MEMBERS_UNIT, forget_unsealed, fuse_final, is_sealed, may_concern_seals, shown_change,
 };
 pub use glob::{check_pattern, glob_matches};
 pub use index::derive;

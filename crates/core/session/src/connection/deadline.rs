@@ -238,7 +238,8 @@ impl Deadline {
     /// Takes in the replies that have been made.
     #[inline]
     fn note_replies(&mut self, reply_bytes: u64, now: Duration) {
-        let made = reply_bytes - std::mem::replace(&mut self.reply_bytes, reply_bytes);
+        // A connection that is cut off has thrown its replies away.
+        let made = reply_bytes.saturating_sub(std::mem::replace(&mut self.reply_bytes, reply_bytes));
         if made > 0 {
             self.since = self.since.map(|_| now);
             self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += made as usize);

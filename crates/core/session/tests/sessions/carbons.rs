@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Position, protocol};
+use cellmesh_crdt::Position;
 use cellmesh_map::Change;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::TaskKind;
@@ -263,24 +263,6 @@ fn a_carbons_write_outlives_its_leaders_disk() {
         world.start_meshed(keeper);
         let cells = if is_retired { others(old) } else { CORES.to_vec() };
         cells.iter().for_each(|cell| assert_eq!(world.run_at(cell, "GET k"), "1", "{cell}"));
-    }
-}
-
-#[test]
-fn no_carbon_is_sent_or_kept_before_the_upgrade_is_finished() {
-    let mut world = World::meshed(3);
-    for cell in CORES {
-        let disk = MemoryDisk::default();
-        disk.keep_to_last_release();
-        world.reboot_on(cell, disk);
-        world.pass(SECOND * 20);
-    }
-    let leader = leader_among(&mut world, &CORES, "k");
-    for (count, finished) in [(1, vec![]), (2, vec![leader]), (3, others(leader))] {
-        finished.iter().for_each(|cell| world[cell].replica.allow_format(protocol::latest()).unwrap());
-        world.pass(SECOND * 2);
-        assert_eq!(run_at_cluster_port(&mut world, leader, "INCR k"), count.to_string());
-        assert_eq!(CORES.iter().any(|cell| world[cell].replica.has_carbons()), count == 3);
     }
 }
 

@@ -1,13 +1,11 @@
 //! Commands over several cells, transactions, and what stock clients send.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::write_request;
 use itertools::Itertools;
 
-use crate::world::{CORES, FIELD, World};
+use crate::world::{FIELD, World};
 
 fn fill(world: &mut World, count: usize) -> BTreeSet<String> {
     let keys: BTreeSet<_> = (0..count).map(|number| format!("key:{number}")).chain(["{own}k".into()]).collect();
@@ -35,26 +33,6 @@ fn commands_on_many_keys_work_wherever_the_keys_are() {
         world.run_at(FIELD, "SADD s 1 2; SADD {own}s 2 3; SINTER s {own}s; RENAME s {own}t"),
         "2; 2; [2]; -CROSSSLOT"
     );
-}
-
-#[test]
-fn a_final_removal_is_refused_until_the_upgrade_is_finished() {
-    let mut world = World::meshed(3);
-    for cell in CORES.into_iter().chain([FIELD]) {
-        let disk = MemoryDisk::default();
-        disk.keep_to_last_release();
-        world.reboot_on(cell, disk);
-        world.pass(Duration::from_secs(20));
-    }
-    let refused =
-        "MESH FINAL DEL k; MESH FINAL DEL {own}k; MESH ONCE t MESH FINAL DEL k; MULTI; MESH FINAL DEL k; EXEC";
-    let script = "EVAL return(redis.call([[MESH]],[[FINAL]],[[DEL]],KEYS[1])) 1 k";
-    assert_eq!(world.run_at(FIELD, "SET k 1; SET {own}k 1"), "OK; OK");
-    assert_eq!(world.run_at(FIELD, refused), "-ERR; -ERR; -ERR; OK; -ERR; -EXECABORT");
-    assert_eq!(world.run_at(FIELD, &format!("{script}; EXISTS k {{own}}k")), "-ERR; 2");
-    // The home that runs it must have heard of the finish too.
-    world[FIELD].replica.allow_format(cellmesh_crdt::protocol::V8).unwrap();
-    assert_eq!(world.run_at(FIELD, "MESH FINAL DEL k; MESH FINAL DEL {own}k; EXISTS k"), "-ERR; 1; 1");
 }
 
 #[test]

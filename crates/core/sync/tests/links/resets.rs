@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::protocol::{V7, V8};
 use cellmesh_crdt::{Blob, COUNTS};
-use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Replica};
 
 use crate::net::Net;
@@ -28,25 +26,18 @@ fn last_removed(replica: &Replica) -> Vec<Blob> {
 }
 
 #[test]
-fn a_reset_names_one_removal_once_the_upgrade_is_finished() {
-    let mut net = Net::new(1, 1 << 20);
-    let disk = MemoryDisk::default();
-    disk.keep_to_last_release();
-    net.restart(0, disk);
+fn a_reset_names_one_removal() {
+    let net = Net::new(1, 1 << 20);
     let replica = net.cells[0].replica.clone();
-    let named = [V7, V8].map(|protocol| {
-        replica.allow_format(protocol).expect("the disk works");
-        for is_put in [true, false] {
-            let write = replica.execute(&[b"k"], Access::Write, net.clock(0), |keys, _| {
-                for part in (0..40).map(|count| [COUNTS[0], count]) {
-                    if is_put { keys[0].put(b"", &part, 0, "1".into()) } else { keys[0].remove(b"", &part) }
-                }
-            });
-            write.and_then(|_| replica.settle()).expect("it is saved");
-        }
-        last_removed(&replica).len()
-    });
-    assert_eq!(named, [40, 1]);
+    for is_put in [true, false] {
+        let write = replica.execute(&[b"k"], Access::Write, net.clock(0), |keys, _| {
+            for part in (0..40).map(|count| [COUNTS[0], count]) {
+                if is_put { keys[0].put(b"", &part, 0, "1".into()) } else { keys[0].remove(b"", &part) }
+            }
+        });
+        write.and_then(|_| replica.settle()).expect("it is saved");
+    }
+    assert_eq!(last_removed(&replica).len(), 1);
 }
 
 #[test]

@@ -2,8 +2,6 @@
 //!
 //! The writes that [undo a pop](crate::Undoing) are such variants too. No client has asked for them, so they end no seal.
 
-use cellmesh_crdt::Key;
-use cellmesh_crdt::protocol::V8;
 use cellmesh_resp::{Args as Request, Reply};
 
 use crate::arguments::{self, Args};
@@ -12,9 +10,6 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::{edge, returned};
-
-/// The error for a command that stores or sends what an unfinished upgrade has brought.
-pub const UNFINISHED_UPGRADE: &str = "ERR this command works only after MESH UPGRADE FINISH";
 
 const PREFIX: &str = "mesh final ";
 
@@ -53,24 +48,17 @@ pub fn fuse_final(request: &mut Request, at: usize) {
     }
 }
 
-fn check_protocol(entry: &mut Entry) -> Outcome<()> {
-    entry.allows(V8).then_some(()).ok_or(Failure::new(UNFINISHED_UPGRADE))
-}
-
 fn delete(keys: &mut Keys, names: Args) -> Outcome {
-    keys.with(names[0], check_protocol)?;
     Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::delete_finally)).count()))
 }
 
 fn remove_members(entry: &mut Entry, kind: Kind, members: Args) -> Outcome {
-    check_protocol(entry)?;
     entry.expect(kind)?;
     Ok(Reply::count(members.iter().filter(|member| entry.remove_finally(&kind.unit_name(member))).count()))
 }
 
 /// The element's identity comes last. Had the pop not run, a final removal would have taken the element.
 fn put_back(entry: &mut Entry, name: &str, args: Args) -> Outcome {
-    check_protocol(entry)?;
     let (identity, args) = args.split_last().ok_or(Failure::SYNTAX)?;
     let identity = (*identity).try_into().map_err(|_| Failure::SYNTAX)?;
     let member = match (name, args) {
@@ -91,7 +79,6 @@ fn put_back(entry: &mut Entry, name: &str, args: Args) -> Outcome {
 }
 
 fn remove_edge(entry: &mut Entry, args: Args) -> Outcome {
-    check_protocol(entry)?;
     entry.expect(Kind::Graph)?;
     Ok(entry.remove_finally(&edge::unit_name(args[0], args[1])).into())
 }

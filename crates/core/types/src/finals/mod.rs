@@ -17,7 +17,7 @@ use cellmesh_crdt::{Blob, Closing, Key, Part, Unit, Version};
 pub use self::collection::forget_unsealed;
 pub(crate) use self::collection::{collect_key, collect_member, due_at_ms};
 pub(crate) use self::commands::commands;
-pub use self::commands::{UNFINISHED_UPGRADE, fuse_final};
+pub use self::commands::fuse_final;
 pub use self::events::{may_concern_seals, shown_change};
 use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::{index, number, payload, value};

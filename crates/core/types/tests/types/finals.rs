@@ -1,6 +1,6 @@
 //! `MESH FINAL`: its table in `docs/merging.md`, row by row, and how its records go.
 
-use cellmesh_crdt::{Actor, Key, KeyDelta, Part, Position, Unit, protocol};
+use cellmesh_crdt::{Actor, Key, KeyDelta, Part, Position, Unit};
 use cellmesh_types::collect::{CONFLICT_KEPT_MS, due_at_ms};
 use cellmesh_types::testing::{Cell, merge_all};
 use cellmesh_types::{conflicts, events, forget_unsealed, kind_of, may_concern_seals, shown_change};
@@ -233,16 +233,6 @@ fn stock_never_loses_to_it() {
     let mut cells = play("a: MESH FINAL DEL k; b: STOCK.ADD k 5; merge");
     collect(&mut cells);
     assert_eq!(cells[1].run("STOCK.GET k"), "[5, 5]");
-}
-
-#[test]
-fn it_is_refused_until_the_upgrade_is_finished() {
-    for [write, removal, count, ..] in PLACES {
-        let [mut cell, ..] = play(&format!("a: {write}"));
-        cell.protocol = protocol::V7;
-        assert_eq!(cell.run(&format!("MESH FINAL {removal}")), "ERR this command works only after MESH UPGRADE FINISH");
-        assert_eq!(cell.run(count), "1");
-    }
 }
 
 #[test]

@@ -232,11 +232,11 @@ fn a_file_of_the_first_release_is_read_and_new_files_have_a_later_format() {
     assert_eq!(depot.0.closings_of(Position::of(b"stock"), b"stock").len(), 1);
 
     let mut new = depot.pack();
-    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 8));
+    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 9));
     new[VERSION_AT] = 1;
     assert!(matches!(depot.unpack(&new), Err(Error::Damaged)));
-    new[VERSION_AT] = 9;
-    assert!(matches!(depot.unpack(&new), Err(Error::Version(9))));
+    new[VERSION_AT] = 10;
+    assert!(matches!(depot.unpack(&new), Err(Error::Version(10))));
 }
 
 /// So was this one by 0.2.0, after `SET {s}stock 100` and `MESH ONCE order-1 DECRBY {s}stock 40` at `ship-1`.
