@@ -1,6 +1,6 @@
 # returns-2: a job that a ship has finished comes back
 
-**Fixed, but for pops that a ship pledges. Found by** the fault suite, which broke `QueuesKeepTheirJobs` in 2 of 6 rounds, with seeds 2 and 3:
+**Fixed. Found by** the fault suite, which broke `QueuesKeepTheirJobs` in 2 of 6 rounds, with seeds 2 and 3:
 
     cellmesh faults --core 4 --copies 2 --horizon 2s --only dead-home --seed 2
 
@@ -23,7 +23,8 @@ Until that removal arrives, the core can give the element. That is its first tim
 
 **Cost.** A pop or a move at a field cell saves a note of about 40 bytes for each element, and keeps it as long as a token's. Only those commands do: `LTRIM` and `ZREMRANGEBYSCORE` would fill the disk with notes of what nobody was given.
 
-**What is left.** A pop that a ship runs as a decision has a pledge, and [is not noted](spent-1-an-early-pop-stops-a-ship.md). That is one from another cell, or from before the ship served.
-`an_element_that_a_starting_ship_has_popped_does_not_go_back` is expected to fail. The note would have to be written when the pledge is settled as given.
+**Pops that a ship pledges.** One from another cell, or from before the ship served, runs as a decision. 0.8.0 [did not note those](spent-1-an-early-pop-stops-a-ship.md), since the ship would have removed what it put back itself.
+Now they are noted too, and the note is deleted before the ship's own return leaves. A note that is written only once the pledge is settled would miss what comes back before that.
+`an_element_that_a_starting_ship_has_popped_does_not_go_back` and the test after it show both.
 
 **Tests.** In `sessions`, `an_element_that_a_ship_has_popped_by_itself_does_not_go_back` and the three after it.

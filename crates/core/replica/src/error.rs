@@ -95,6 +95,9 @@ pub enum Refusal {
     /// The write was undone, because it would have taken more than this many bytes of the log.
     #[error("the command would change more than the limit of {0} bytes at once, so nothing was written")]
     WriteTooLarge(usize),
+    /// The write was undone, because what it had taken would have been in a reply of more than this many bytes.
+    #[error("the reply is larger than the limit of {0} bytes, so nothing was written")]
+    ReplyTooLarge(usize),
     /// The write was undone, because it added a unit whose name has more than this many bytes.
     #[error("a member, a field or an edge's nodes would be longer than the limit of {0} bytes, so nothing was written")]
     NameTooLong(usize),
@@ -126,9 +129,11 @@ impl Refusal {
             Self::TooSlow(_) => Some(format!("EXECABORT {self}")),
             Self::PayloadLost(_) => Some(format!("NOTREADY {self}")),
             Self::NoRoom => Some(format!("OOM {self}")),
-            Self::ValueTooLarge(_) | Self::WriteTooLarge(_) | Self::NameTooLong(_) | Self::ReceiptTooLarge(_) => {
-                Some(format!("ERR {self}"))
-            }
+            Self::ValueTooLarge(_)
+            | Self::WriteTooLarge(_)
+            | Self::ReplyTooLarge(_)
+            | Self::NameTooLong(_)
+            | Self::ReceiptTooLarge(_) => Some(format!("ERR {self}")),
         }
     }
 }

@@ -85,6 +85,11 @@ impl Config {
         self.early_bytes_max.min(self.buffered_bytes_max / 2)
     }
 
+    /// By how much the replies of pops may pass the budget for buffers.
+    pub(crate) fn reserve_bytes(&self) -> usize {
+        self.buffered_bytes_max / 4
+    }
+
     /// The defaults, as far as they suit a cell with this much memory, of which its replica lends so much.
     pub fn for_memory(memory_bytes: u64, room_bytes: usize) -> Self {
         let buffered_bytes_max = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX).max(BUFFERED_BYTES_MIN);

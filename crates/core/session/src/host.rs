@@ -81,6 +81,9 @@ pub trait Host: Send + Sync {
     /// Says that a transaction or a script has run here on these keys, which more core cells might not hold together.
     fn note_mixed_tags(&self, _keys: [&[u8]; 2]) {}
 
+    /// Says that so many popped elements of this key have not gone back, and whether they never will.
+    fn note_unreturned(&self, _key: &[u8], _count: usize, _reason: &str, _is_given_up: bool) {}
+
     /// Asks the cells in reach for stock, and ends with the writes that hand it over. Unless the host does that, none do.
     fn fetch_stock(&self, _shortage: Shortage) -> Pending<Option<Vector>> {
         Box::pin(async { None })

@@ -6,13 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::Blob;
-use cellmesh_resp::Reply;
-use serde::{Deserialize, Serialize};
 
 use crate::commands::streams::reading::{Request, WITH_IDS};
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
-use crate::returned::Identity;
 use crate::stream::id::Id;
 use crate::{Command, arguments};
 
@@ -82,29 +79,6 @@ impl Look {
     }
 }
 
-/// What puts back the elements of a pop.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Undoing {
-    /// Where they were.
-    pub key: Blob,
-    /// Whether they came from the right end of a list.
-    is_right: bool,
-    /// In the order in which they were taken, each with its score if it had one.
-    pub elements: Vec<(Blob, Option<Blob>)>,
-    identities: Vec<Identity>,
-}
-
-impl Undoing {
-    /// A command for each element. A member that has been added again meanwhile keeps its new score, and a final removal holds.
-    pub fn commands(&self) -> impl DoubleEndedIterator<Item = Vec<&[u8]>> + ExactSizeIterator {
-        let push = if self.is_right { &b"returning rpush"[..] } else { b"returning lpush" };
-        self.elements.iter().zip(&self.identities).map(move |((element, score), identity)| match score {
-            Some(score) => vec![&b"returning zadd"[..], &self.key, b"nx", score, element, identity],
-            None => vec![push, &self.key, element, identity],
-        })
-    }
-}
-
 impl Command {
     /// Whether it is a queue's pop that leaves its elements nowhere but in its reply. A set's member must not come back after its removal.
     #[inline]
@@ -119,40 +93,11 @@ impl Command {
         self.can_be_undone() || matches!(self.name.trim_start_matches('b'), "lmove" | "rpoplpush")
     }
 
-    /// For one of those that has found something: the key that it has taken from.
-    pub fn source<'a>(&self, args: &[&'a [u8]], reply: &'a Reply) -> Option<&'a [u8]> {
-        // One that may have several keys says that first.
-        match self.can_be_undone() && (self.may_block() || self.name.ends_with("mpop")) {
-            true => {
-                reply.as_list()?.first().and_then(|key| if let Reply::Bulk(key) = key { Some(&**key) } else { None })
-            }
-            false => Some(args[1]),
-        }
-    }
-
-    /// For a pop that can be undone and has taken the elements with these identities: what puts them back.
-    pub fn undoing(&self, args: &[&[u8]], reply: &Reply, mut identities: Vec<Identity>) -> Option<Undoing> {
-        fn gather(reply: &Reply, elements: &mut Vec<(Blob, Option<Blob>)>) {
-            match reply {
-                Reply::Bulk(element) => elements.push((Blob::new(element), None)),
-                Reply::Double(score) => {
-                    elements.last_mut().into_iter().for_each(|(_, its)| *its = Some(format!("{score:e}").into()));
-                }
-                Reply::Pairs(pairs) => pairs.iter().flat_map(|(a, b)| [a, b]).for_each(|it| gather(it, elements)),
-                other => other.as_list().into_iter().flatten().for_each(|it| gather(it, elements)),
-            }
-        }
-        self.can_be_undone().then_some(())?;
-        let (mut elements, is_multi) = (Vec::new(), self.name.ends_with("mpop"));
-        gather(reply, &mut elements);
-        elements.first()?;
-        let key = Blob::new(self.source(args, reply)?);
-        elements.drain(..usize::from(is_multi || self.may_block()));
-        identities.truncate(elements.len());
-        assert_eq!(identities.len(), elements.len(), "a pop gives what it takes");
-        let end = || args.get(self.key_positions(args).last()? + 1);
-        let is_right = self.name.ends_with("rpop") || (is_multi && end()?.eq_ignore_ascii_case(b"right"));
-        Some(Undoing { key, is_right, elements, identities })
+    /// Whether its reply may be all that a client ever learns of what it has taken, so that a repeat would give something else.
+    #[inline]
+    pub fn takes_into_reply(&self) -> bool {
+        self.is_write
+            && (self.gives_elements() || matches!(self.name, "spop" | "getdel" | "json.arrpop" | "xreadgroup"))
     }
 
     /// How the command waits, if it does and its arguments are right so far. `args` starts with its name, and fits its arity.

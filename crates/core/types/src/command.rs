@@ -316,7 +316,7 @@ impl Command {
                 if self.is_write {
                     stock::protect(entry)?;
                 }
-                entry.precedence = precedence;
+                (entry.precedence, entry.name) = (precedence, args[1]);
                 handler(entry, &args[2..])
             }),
             Handler::Many(_, handler) => {
@@ -432,9 +432,9 @@ impl<'a> Keys<'a> {
     pub(crate) fn with<'b, T>(&'b mut self, name: &[u8], work: impl FnOnce(&mut Entry<'b>) -> T) -> T {
         let index = self.locked.binary_search_by_key(&name, |(name, _)| name);
         let index = index.expect("a command uses only the keys that its layout names");
-        let precedence = self.precedence;
+        let (precedence, name) = (self.precedence, self.locked[index].0);
         Entry::needing(self.needs, self.locked[index].1, |entry| {
-            entry.precedence = precedence;
+            (entry.precedence, entry.name) = (precedence, name);
             work(entry)
         })
     }

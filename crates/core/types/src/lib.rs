@@ -42,9 +42,10 @@ pub mod stock;
 mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod undoing;
 mod value;
 
-pub use blocking::{Blocking, Look, Undoing};
+pub use blocking::{Blocking, Look};
 pub use command::{Command, KeyNames, Setting};
 pub use commands::lifetimes::postpone_deadline;
 pub use copy::KeyCopy;
@@ -69,3 +70,4 @@ pub use once::{Recorder, settle_repeats};
 pub use precedents::{Precedence, Precedent};
 pub use revival::Merged;
 pub use rights::KeyUse;
+pub use undoing::{Place, Popped, Undoing};

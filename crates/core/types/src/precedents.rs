@@ -7,7 +7,7 @@ use cellmesh_resp::Reply;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
-use crate::{Command, payload};
+use crate::{Command, Popped, payload};
 
 /// The part of an element that has the second of its push, and its precedents.
 pub(crate) const PRECEDENTS: &[u8] = &[2];
@@ -30,7 +30,10 @@ pub trait Precedence {
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
 
     /// Takes a list's or a sorted set's unit that is about to be removed, or none if their whole key is.
-    fn note_removal(&self, unit: Option<(&Unit, &[Closing])>);
+    fn note_removal(&self, unit: Option<&Unit>);
+
+    /// Takes such a unit once more, if a pop or a move is to give its element.
+    fn note_pop(&self, popped: Popped, unit: &Unit, closings: &[Closing]);
 
     /// Shows it a command that has run, with its keys in the order of [`Command::keys`].
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply);

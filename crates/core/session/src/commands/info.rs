@@ -46,10 +46,11 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("Persistence", &|| "loading:0 aof_enabled:1".into()),
         ("Stats", &|| {
             format!(
-                "total_connections_received:{} total_commands_processed:{} evicted_keys:0 total_error_replies:{}",
+                "total_connections_received:{} total_commands_processed:{} evicted_keys:0 total_error_replies:{} given_up_elements:{}",
                 service.forwarder.session_count(),
                 counts.commands.load(Ordering::Relaxed),
-                errors().map(|(_, count)| count).sum::<u64>()
+                errors().map(|(_, count)| count).sum::<u64>(),
+                executor.leaders.deciding.pledges.given_up_count.load(Ordering::Relaxed)
             )
         }),
         ("Replication", &|| "role:master".into()),

@@ -18,6 +18,7 @@ use cellmesh_types::{Blocking, Command, Look};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::deadline::PAUSE;
 use super::outwaiting::{Outwaiting, take};
 use super::task::Task;
 use super::{Ending, Next, Port, ReadMode, Session};
@@ -52,6 +53,11 @@ impl Search {
         loop {
             let found = self.run(command, port, has_waited).await;
             let Some(terms) = terms else { return found };
+            // Only a client that closes its side right after its request may still read, as `nc` does.
+            let has_left = port.is_deserted() && (has_waited || port.now().uptime >= began_at + PAUSE);
+            if has_left && matches!(found, Ok(Some(Ending::Popped(..)))) {
+                return Ok(None);
+            }
             if let ControlFlow::Break(found) = terms.judge(found, began_at, port) {
                 return found;
             }
@@ -100,6 +106,10 @@ impl Search {
                 (*looks, next) = (each, 0);
                 continue;
             }
+            let reply = match reply {
+                Ok(popped @ (_, Some(_))) => return Ok(Some(popped.into())),
+                other => other.map(|(reply, _)| reply),
+            };
             match reply {
                 Ok(reply) if look.has_found_nothing(&reply) => {}
                 Ok(reply) if has_waited && command.outwaits_other_types() && reply.starts_with(b"-WRONGTYPE") => {
@@ -263,6 +273,7 @@ impl Session {
             let (None, Some(Blocking { timeout, keys, takes })) = (&found, blocking) else {
                 return Ok(found.unwrap_or(Reply::NullArray.into()));
             };
+            takes.is_some().then(|| port.begin_wait_to_take());
             let until = timeout.map_or(Duration::MAX, |timeout| began_at + timeout);
             let awaited = |key: Blob| {
                 let place = takes.clone().map(|takes| Place::take(port.service.clone(), (key.clone(), takes)));

@@ -13,6 +13,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
+use cellmesh_replica::Lsn;
 use cellmesh_types::Command;
 
 use super::deadline::PAUSE;
@@ -45,26 +46,27 @@ pub(super) struct Resends {
     ends_with_script: bool,
 }
 
-/// Makes one look. A pop that is decided has a [`Claim`], so that its elements go back unless they are in the reply.
-pub(super) async fn take(command: &Command, mut job: Job, port: &Port) -> Result<Blob, Failure> {
-    let began_at = port.now();
-    let Some(claim) = Claim::open(&port.service.executor, (command, &mut job), began_at) else {
-        return port.run(job).await.into_reply();
-    };
-    let reply = port.run(job).await.into_reply();
-    let is_given = match Claim::judge(&reply) {
-        Taken::Nothing => true,
-        // A client that closes its side right after its request may still read, as `nc` does.
-        Taken::InReply => {
-            port.outcomes_saved().await.is_ok() && !(port.is_deserted() && port.now().uptime >= began_at.uptime + PAUSE)
-        }
-        Taken::Unknown => false,
-    };
-    if !is_given {
-        return Err(if command.may_block() { RETURNED.to_owned().into() } else { Failure::Uncertain });
+/// Makes one look. A pop that is decided has a [`Claim`], which must go with the reply, or else its elements go back.
+pub(super) async fn take(command: &Command, mut job: Job, port: &Port) -> Result<(Blob, Option<Claim>), Failure> {
+    let claim = Claim::open(&port.service.executor, (command, &mut job));
+    let outcome = port.run(job).await;
+    let Some(mut claim) = claim else { return Ok((outcome.into_reply()?, None)) };
+    claim.judge(&outcome);
+    match claim.taken() {
+        Taken::Nothing => Ok((outcome.into_reply()?, None)),
+        Taken::InReply if port.outcomes_saved().await.is_ok() => Ok((outcome.into_reply()?, Some(claim))),
+        Taken::InReply | Taken::Unknown if command.may_block() => Err(RETURNED.to_owned().into()),
+        Taken::InReply | Taken::Unknown => Err(Failure::Uncertain),
     }
-    claim.settle();
-    reply
+}
+
+impl From<(Blob, Option<Claim>)> for Ending {
+    fn from((reply, claim): (Blob, Option<Claim>)) -> Self {
+        match claim {
+            Some(claim) => Self::Popped(reply, claim.into()),
+            None => Self::Encoded(reply, Lsn::default()),
+        }
+    }
 }
 
 impl Outwaiting {

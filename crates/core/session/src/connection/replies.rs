@@ -15,8 +15,9 @@ use smallvec::{SmallVec, smallvec};
 use super::spare;
 use super::split::Join;
 use super::unsaved::{Basis, StandIns, Unsaved};
+use super::unsent_claims::UnsentClaims;
 use crate::Service;
-use crate::forward::Failure;
+use crate::forward::{Failure, Outcome};
 use crate::refusals::ErrorCounts;
 use crate::work::{Claim, Taken};
 
@@ -45,9 +46,11 @@ pub(crate) struct Replies {
     first_awaited: u64,
     /// The claims of the pops among those, by their numbers.
     open_claims: VecDeque<(u64, Claim)>,
-    /// Those whose elements are in replies that an error may yet stand in for, each with the place in the log that it waits for.
-    unsaved_claims: Vec<(Lsn, Claim)>,
+    /// Those whose elements are in `bytes`, and have yet to leave.
+    unsent_claims: UnsentClaims,
     gives_elements: bool,
+    /// Whether the output has ended before a reply whose elements go back.
+    is_cut: bool,
     /// How many bytes have been removed from the start of `bytes`.
     removed_bytes: u64,
     /// The bytes inside `awaited`.
@@ -101,8 +104,9 @@ impl Replies {
             awaited,
             first_awaited: 0,
             open_claims: VecDeque::new(),
-            unsaved_claims: Vec::new(),
+            unsent_claims: UnsentClaims::default(),
             gives_elements: true,
+            is_cut: false,
             removed_bytes: 0,
             held_bytes: 0,
             unanswered_count: 0,
@@ -111,6 +115,11 @@ impl Replies {
             read_window: FIRST_READ_WINDOW,
             reply_bytes: None,
         }
+    }
+
+    /// Throws all replies away. Their pops' elements go back.
+    pub fn discard(&mut self, service: &Service) {
+        *self = Self { removed_bytes: self.made_bytes(), ..Self::new(service) };
     }
 
     /// Holds back all replies from the next one on, until the log is synced up to here.
@@ -140,6 +149,9 @@ impl Replies {
     #[inline]
     pub fn append(&mut self, likely_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let basis = std::mem::take(&mut self.next_basis);
+        if self.is_cut {
+            return;
+        }
         let Some(last) = self.awaited.back_mut() else {
             let before = self.bytes.len();
             spare::reserve(&mut self.bytes, likely_bytes);
@@ -189,9 +201,25 @@ impl Replies {
         self.open_claims.extend(claim.map(|claim| (number, claim)));
     }
 
-    /// Has no awaited reply give an element, since its client has gone.
+    /// Shows an outcome to the claim of this awaited reply, if it has one.
+    #[inline]
+    pub fn judge_claim(&mut self, number: u64, outcome: &Outcome) {
+        if let Ok(index) = self.open_claims.binary_search_by_key(&number, |(number, _)| *number) {
+            self.open_claims[index].1.judge(outcome);
+        }
+    }
+
+    /// Has no reply give an element unless it has begun to leave, since its client has gone.
     pub fn disown_pops(&mut self) {
         self.gives_elements = false;
+        if let Some(end) = self.unsent_claims.drop_from(self.sent) {
+            self.is_cut = true;
+            self.removed_bytes += (self.bytes.len() - end) as u64;
+            self.bytes.truncate(end);
+            self.released = self.released.min(end);
+            self.gates.iter_mut().for_each(|gate| gate.end = gate.end.min(end));
+            self.unsaved.forget_from(end);
+        }
     }
 
     /// Takes a part that may leave once the log is synced up to `lsn`, unless its reply has been given up.
@@ -226,22 +254,23 @@ impl Replies {
     #[inline]
     fn put_in_order(&mut self, awaited: Awaited) {
         let Awaited { basis, mut parts, join, protocol, following, unsaved, held_bytes, .. } = awaited;
-        if let Some((_, claim)) = self.open_claims.pop_front_if(|(number, _)| *number == self.first_awaited) {
-            match parts[0].as_ref().map_or(Taken::Unknown, Claim::judge) {
-                Taken::Nothing => claim.settle(),
-                Taken::InReply if self.gives_elements => self.unsaved_claims.push((basis.lsn, claim)),
-                Taken::InReply => parts[0] = None,
-                Taken::Unknown => {}
-            }
+        let claim = self.open_claims.pop_front_if(|(number, _)| *number == self.first_awaited);
+        let mut claim = claim.map(|(_, claim)| claim).filter(|claim| claim.taken() == Taken::InReply);
+        if claim.take_if(|_| !self.gives_elements).is_some() {
+            parts[0] = None;
         }
         self.first_awaited += 1;
         self.held_bytes -= held_bytes;
+        if self.is_cut {
+            return;
+        }
         let before = self.bytes.len();
         let part_bytes: usize = parts.iter().flatten().flatten().map(|part| part.len()).sum();
         spare::reserve(&mut self.bytes, part_bytes + following.len());
         let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| Err(unanswered(basis.is_write))));
         join.write(parts, protocol, &mut self.bytes);
         self.errors.note(&self.bytes[before..]);
+        claim.into_iter().for_each(|claim| self.unsent_claims.add(before..self.bytes.len(), claim));
         self.unsaved.note(before..self.bytes.len(), basis);
         self.unsaved.append(unsaved, self.bytes.len());
         self.bytes.extend_from_slice(&following);
@@ -258,9 +287,14 @@ impl Replies {
     /// Lets the replies go that are in order. One that waits for the log becomes an error.
     pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns, protocol: Protocol) {
         let made_bytes = self.made_bytes();
-        self.settle_claims(synced);
-        self.unsaved_claims.clear();
-        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, errors, protocol, &self.errors);
+        let unsaved = std::mem::take(&mut self.unsaved);
+        self.unsent_claims.follow(&unsaved.replace_with_errors(
+            &mut self.bytes,
+            synced,
+            errors,
+            protocol,
+            &self.errors,
+        ));
         self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
         self.released = self.bytes.len();
         self.gates.clear();
@@ -286,13 +320,6 @@ impl Replies {
             self.released = gate.end;
         }
         self.unsaved.forget_before(self.released);
-        if !self.unsaved_claims.is_empty() {
-            self.settle_claims(synced);
-        }
-    }
-
-    fn settle_claims(&mut self, synced: Lsn) {
-        self.unsaved_claims.extract_if(.., |(lsn, _)| *lsn <= synced).for_each(|(_, claim)| claim.settle());
     }
 
     /// What may go now, of the first `free_bytes` that were ever made.
@@ -304,6 +331,7 @@ impl Replies {
     pub fn consume(&mut self, count: usize) {
         self.sent += count;
         assert!(self.sent <= self.released, "more was sent than could be");
+        self.unsent_claims.settle_before(self.sent);
         if self.sent < self.bytes.len() / 2 {
             return;
         }
@@ -311,6 +339,7 @@ impl Replies {
         self.removed_bytes += self.sent as u64;
         self.gates.iter_mut().for_each(|gate| gate.end -= self.sent);
         self.unsaved.move_back(self.sent);
+        self.unsent_claims.move_back(self.sent);
         (self.released, self.sent) = (self.released - self.sent, 0);
         if self.bytes.is_empty() {
             spare::give_back(&mut self.bytes);

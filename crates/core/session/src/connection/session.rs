@@ -129,6 +129,8 @@ pub(crate) struct Session {
     /// Whether the command at hand has let waiting clients go first.
     pub(super) has_yielded: bool,
     pub(super) resends: Resends,
+    /// Whether a reply that has yet to leave may have the only copy of what its command has taken.
+    pub(super) may_owe_takes: bool,
     /// Whether its library sends an unanswered request again on a new connection.
     pub(super) resends_after_closing: bool,
     pub(super) presence: Presence,
@@ -197,6 +199,7 @@ impl Session {
             awaits_disk: false,
             has_yielded: false,
             resends: Resends::default(),
+            may_owe_takes: false,
             resends_after_closing: false,
             presence: Presence::There,
             hung_up_at: None,
@@ -378,6 +381,7 @@ impl Session {
         let (name, awaited_end) = (stopwatch::name_of(command, args), self.replies.awaited_numbers().end);
         self.start_timing(name, now);
         self.note_for_resends(command, args, now);
+        self.may_owe_takes |= command.map_or_else(|| may_take(args), Command::takes_into_reply);
         self.trail.note_names(command, args);
         let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
@@ -488,7 +492,7 @@ impl Session {
         let has_failed = match &ending {
             Ending::Reply(reply) => reply.is_error(),
             Ending::Encoded(reply, _) => reply.starts_with(b"-"),
-            Ending::Change(_) | Ending::Jobs(..) | Ending::Nothing => false,
+            Ending::Popped(..) | Ending::Change(_) | Ending::Jobs(..) | Ending::Nothing => false,
             Ending::HangUp => true,
         };
         match ending {
@@ -504,6 +508,11 @@ impl Session {
                 // Only the repeat of a write names a place in the log by itself.
                 self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
                 self.replies.push_encoded(&reply);
+            }
+            Ending::Popped(reply, claim) => {
+                self.replies.claim_next(Some(*claim));
+                let number = self.replies.reserve((1, 0), true, Join::Single, self.protocol);
+                self.replies.fill(number, 0, Ok(reply), basis.lsn);
             }
             Ending::Change(change) => {
                 let reply = change(self);
@@ -654,6 +663,7 @@ impl Session {
         }
         match (ticket, &mut self.task) {
             (Ticket::Reply(number, index), _) => {
+                self.replies.judge_claim(number, &outcome);
                 let reply = self.reply_or_hang_up(number, outcome);
                 self.replies.fill(number, index, reply, needed);
             }
@@ -661,6 +671,14 @@ impl Session {
             (Ticket::Task(..) | Ticket::GivenUp | Ticket::Nobody, _) => {}
         }
     }
+}
+
+/// Whether a request that is no data command may take something into its reply.
+#[inline]
+fn may_take(args: &[&[u8]]) -> bool {
+    let Some(name) = without_token(args).first() else { return false };
+    [&b"eval"[..], b"evalsha"].iter().any(|it| name.eq_ignore_ascii_case(it))
+        || Command::find(name).is_some_and(Command::takes_into_reply)
 }
 
 impl Drop for Session {

@@ -23,6 +23,7 @@ use super::replies::unanswered;
 use super::split::Join;
 use super::unsaved::{Basis, SLOW_DISK};
 use crate::forward::{Failure, Job, Outcome};
+use crate::work::Claim;
 use crate::{Pending, Service};
 
 /// How a task ends.
@@ -32,6 +33,8 @@ pub(crate) enum Ending {
     Change(Box<dyn FnOnce(&mut Session) -> Reply + Send>),
     /// A reply that is RESP already, and the place in the log that it waits for.
     Encoded(Blob, Lsn),
+    /// The RESP reply of a pop, with the claim of the elements in it.
+    Popped(Blob, Box<Claim>),
     /// The reply is made from those of these jobs, and later commands need not wait for them.
     Jobs(Vec<Job>, Join),
     /// It was a [prelude](super::Next::Prelude), and has no reply.
@@ -65,6 +68,7 @@ struct Exchange {
     is_lifted: bool,
     has_given_up: bool,
     is_deserted: bool,
+    has_waited_to_take: bool,
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
@@ -114,9 +118,15 @@ impl Task {
         }
     }
 
-    /// Says that its client has closed its side.
-    pub(super) fn desert(&self) {
-        self.exchange.lock().is_deserted = true;
+    /// Says that its client has closed its side, or may have done so unnoticed.
+    /// Returns whether that is news.
+    pub(super) fn desert(&self) -> bool {
+        !std::mem::replace(&mut self.exchange.lock().is_deserted, true)
+    }
+
+    /// Whether it is a pop, a move or a group's read that has found nothing at first, and so waits.
+    pub(super) fn waits_to_take(&self) -> bool {
+        self.exchange.lock().has_waited_to_take
     }
 
     pub(super) fn has_deadline(&self) -> bool {
@@ -173,6 +183,11 @@ impl Port {
     /// Lets the task wait for as long as it likes, while its client is there.
     pub fn lift_deadline(&self) {
         self.exchange.lock().is_lifted = true;
+    }
+
+    /// Says that it begins to wait for something to take.
+    pub fn begin_wait_to_take(&self) {
+        self.exchange.lock().has_waited_to_take = true;
     }
 
     /// Counts a write that got its saved reply among the connection's own.

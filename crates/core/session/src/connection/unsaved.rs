@@ -35,6 +35,12 @@ pub(crate) struct Basis {
     pub is_write: bool,
 }
 
+/// A run of replies that errors have replaced, and where those end.
+pub(super) struct Replaced {
+    pub old: Range<usize>,
+    pub new_end: usize,
+}
+
 /// Runs of replies in one buffer, in order.
 #[derive(Debug, Default)]
 pub(super) struct Unsaved(VecDeque<(Range<usize>, Basis)>);
@@ -62,6 +68,11 @@ impl Unsaved {
         }
     }
 
+    /// The buffer now ends at this offset, which lies between two runs.
+    pub fn forget_from(&mut self, offset: usize) {
+        self.0.retain(|(replies, _)| replies.end <= offset);
+    }
+
     /// This much has been removed from the start of the buffer.
     pub fn move_back(&mut self, count: usize) {
         self.0.iter_mut().for_each(|(replies, _)| *replies = replies.start - count..replies.end - count);
@@ -75,8 +86,8 @@ impl Unsaved {
         errors: StandIns,
         protocol: Protocol,
         counts: &ErrorCounts,
-    ) {
-        let (old, mut copied) = (std::mem::take(buffer), 0);
+    ) -> Vec<Replaced> {
+        let (old, mut copied, mut replaced) = (std::mem::take(buffer), 0, Vec::new());
         for (replies, basis) in self.0.into_iter().filter(|(_, basis)| basis.lsn > synced) {
             buffer.extend_from_slice(&old[copied..replies.start]);
             copied = replies.start;
@@ -87,7 +98,9 @@ impl Unsaved {
                 let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
                 copied = reply.map_or(replies.end, |(_, length)| copied + length);
             }
+            replaced.push(Replaced { old: replies, new_end: buffer.len() });
         }
         buffer.extend_from_slice(&old[copied..]);
+        replaced
     }
 }

@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::{Executor, Ran, Step, Stop, Work};
-use crate::forward::{Failure, Job};
+use crate::forward::{Job, Outcome};
 use crate::leaders::is_unconfirmed;
 use crate::wire::{Fate, Ticket};
 
-/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+/// They read as notes of tokens whose user has no name. Each lasts until a leader has been told of it, and then as long as those.
 const ORPHAN_PREFIX: &[u8] = b"once1/user/\0orphan/";
 
 #[derive(Default)]
@@ -28,12 +28,12 @@ pub(crate) struct Claims {
     pub uncalled: Mutex<BTreeSet<CellId>>,
 }
 
-/// A pop, or one look of one that waits. It becomes an orphan if it is dropped.
+/// A pop, or one look of one that waits. It becomes an orphan if it is dropped before its reply has left the cell.
 pub(crate) struct Claim {
     executor: Arc<Executor>,
     ticket: Ticket,
     positions: SmallVec<[Position; 2]>,
-    made_at: Now,
+    taken: Taken,
     is_settled: bool,
 }
 
@@ -48,29 +48,37 @@ pub(crate) enum Taken {
 impl Claim {
     /// Gives a command's job a claim, if it is a pop that a leader decides.
     #[inline]
-    pub fn open(executor: &Arc<Executor>, (command, job): (&Command, &mut Job), now: Now) -> Option<Self> {
+    pub fn open(executor: &Arc<Executor>, (command, job): (&Command, &mut Job)) -> Option<Self> {
         let Work::Script(script) = &mut job.work else { return None };
         (script.decided_at.is_some() && command.can_be_undone()).then(|| {
             let (executor, ticket, positions) = (executor.clone(), executor.tokens.new_ticket(), job.positions.clone());
             executor.claims.unsaved.lock().insert(ticket, Fate::Open);
             script.steps.push(Step::Claim(ticket));
-            Self { executor, ticket, positions, made_at: now, is_settled: false }
+            Self { executor, ticket, positions, taken: Taken::Unknown, is_settled: false }
         })
     }
 
-    /// What this outcome of its job says of the elements.
-    pub fn judge(reply: &Result<Blob, Failure>) -> Taken {
-        match reply {
-            Ok(reply) if is_unconfirmed(reply) => Taken::Unknown,
-            Ok(reply) if reply.starts_with(b"-") || Look::is_nil(reply) => Taken::Nothing,
-            Ok(_) => Taken::InReply,
-            Err(failure) if failure.to_string().starts_with("UNCERTAIN") => Taken::Unknown,
-            Err(_) => Taken::Nothing,
-        }
+    /// Takes the outcome of its job. An error says that nothing was taken only if nothing was written.
+    pub fn judge(&mut self, outcome: &Outcome) {
+        self.taken = match outcome {
+            Outcome::Done { reply, written, .. } if reply.starts_with(b"-") => {
+                if written.is_some() || is_unconfirmed(reply) { Taken::Unknown } else { Taken::Nothing }
+            }
+            Outcome::Done { reply, .. } if Look::is_nil(reply) => Taken::Nothing,
+            Outcome::Done { .. } => Taken::InReply,
+            Outcome::Failed(failure) if failure.to_string().starts_with("UNCERTAIN") => Taken::Unknown,
+            Outcome::Failed(_) | Outcome::Chosen(_) => Taken::Nothing,
+        };
+        self.is_settled = self.taken == Taken::Nothing;
     }
 
-    /// Its client gets what it has taken, if it has taken anything.
+    pub fn taken(&self) -> Taken {
+        self.taken
+    }
+
+    /// The last byte of the reply with its elements has left the cell.
     pub fn settle(mut self) {
+        assert!(self.taken == Taken::InReply, "only elements that are in a reply are given");
         self.is_settled = true;
     }
 
@@ -80,7 +88,7 @@ impl Claim {
         let ranges = view.map.iter().flat_map(|map| self.positions.iter().map(|at| map.range_at(*at)));
         let homes = ranges.flat_map(|range| range.active_homes()).filter(|_| executor.is_field());
         let homes = BTreeSet::from_iter(homes.cloned());
-        let value = Some(executor.tokens.outlasting(&homes, self.made_at));
+        let value = Some(executor.tokens.lasting(&homes));
         executor.claims.uncalled.lock().extend(homes);
         executor.leaders.deciding.pledges.stir();
         executor.replica.put_notes_in_reserve(vec![Note { name: orphan_name(self.ticket), value }])
@@ -106,16 +114,23 @@ impl Executor {
     }
 
     /// Says what has become of these claims of this cell. Only an open one may yet have another answer.
-    pub(super) fn tell_fates(&self, tickets: &[Ticket]) -> Result<Ran, Stop> {
+    pub(super) fn tell_fates(&self, tickets: &[Ticket], now: Now) -> Result<Ran, Stop> {
+        let mut told = Vec::new();
         let fate = |ticket: &Ticket| {
             // An orphan is noted before it ceases to be open.
-            let unsaved = self.claims.unsaved.lock().get(ticket).copied();
-            match unsaved {
-                Some(fate) => Ok(fate),
-                None => self.replica.note(&orphan_name(*ticket)).map(|it| it.map_or(Fate::Given, |_| Fate::Orphan)),
+            if let Some(fate) = self.claims.unsaved.lock().get(ticket) {
+                return Ok(*fate);
             }
+            let name = orphan_name(*ticket);
+            let Some(note) = self.replica.note(&name)? else { return Ok(Fate::Given) };
+            let value = self.tokens.to_outlasting::<BTreeSet<CellId>>(&note, now)?;
+            told.extend(value.is_some().then_some(Note { name, value }));
+            Ok(Fate::Orphan)
         };
-        Ok(Ran::value(&tickets.iter().map(fate).collect::<Result<Vec<_>, _>>()?, Lsn::default(), &[]))
+        let fates = tickets.iter().map(fate).collect::<Result<Vec<_>, Refusal>>()?;
+        // A disk that refuses this only keeps them for longer.
+        (!told.is_empty()).then(|| self.replica.put_notes(told));
+        Ok(Ran::value(&fates, Lsn::default(), &[]))
     }
 }
 

@@ -13,15 +13,14 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Refusal;
 use cellmesh_resp::Reply;
 use cellmesh_types::returned::{self, Identity};
-use cellmesh_types::{Command, Precedence, Precedent, parked};
+use cellmesh_types::{Command, Popped, Precedence, Precedent, Undoing, parked};
 use itertools::Itertools;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::executor::Locked;
 use super::parking::Whereabouts;
 use super::{Caller, Executor, Script, Step, Stop};
 use crate::forward::Failure;
-use crate::leaders::{Stake, WHOLE_KEY};
+use crate::leaders::{Removed, Stake};
 
 /// An element has at most this many.
 pub(crate) const PRECEDENTS_MAX: usize = 4;
@@ -50,7 +49,7 @@ pub(crate) fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The same for a key, and the digits that end a word, as in `job17`.
-pub(super) fn words_of_key(key: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn words_of_key(key: &[u8]) -> impl Iterator<Item = &[u8]> {
     words(key).flat_map(|word| {
         let digits = word.rsplit(|byte| !byte.is_ascii_digit()).next();
         [word].into_iter().chain(digits.filter(|digits| (1..word.len()).contains(&digits.len())))
@@ -69,6 +68,10 @@ pub(crate) struct Precedents {
     pub follows_listed: std::cell::Cell<bool>,
     /// Whether it is to be known which elements it takes.
     pub lists_takes: std::cell::Cell<bool>,
+    /// Whether it is a lone pop that keeps a pledge of them.
+    pub pledges: std::cell::Cell<bool>,
+    /// Whether a command of this try has [taken something into its reply](Command::takes_into_reply).
+    pub has_given: std::cell::Cell<bool>,
     /// Most work needs none.
     state: RefCell<Option<Box<State>>>,
 }
@@ -107,10 +110,11 @@ struct Try {
     unwatched: Vec<Blob>,
     handout: Handout,
     /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
-    removed: Vec<u64>,
-    taken: Vec<(Position, u64)>,
-    /// The identities of those, and of the ones that are to be noted as [spent](super::spent).
-    identities: Vec<Identity>,
+    removed: Vec<Removed>,
+    taken: Vec<(Position, Removed)>,
+    /// What puts back those that are to be pledged, and each of them as `taken` has it.
+    pledged: Option<(Undoing, Vec<u64>)>,
+    /// Those that are to be noted as [spent](super::spent).
     spent: Vec<(Position, Identity)>,
 }
 
@@ -176,14 +180,14 @@ impl Precedents {
     }
 
     /// The elements that this try has taken, in order.
-    pub fn taken(&self) -> Vec<(Position, u64)> {
+    pub fn taken(&self) -> Vec<(Position, Removed)> {
         self.change(|state| std::mem::take(&mut state.this_try.taken))
     }
 
-    /// Their identities, for a lone pop's pledge. Those are then not spent, or a field cell could remove what it has put back itself.
-    pub fn identities(&self) -> Vec<Identity> {
-        self.change(|State { this_try: Try { identities, spent, .. }, .. }| {
-            spent.drain(..).map(|(_, identity)| identity).chain(identities.drain(..)).collect()
+    /// What a lone pop has removed in this try, with the precedents of that.
+    pub fn popped(&self) -> Option<(Undoing, Vec<u64>, Vec<Precedent>)> {
+        self.change(|State { this_try: Try { pledged, unindexed, .. }, .. }| {
+            pledged.take().map(|(undoing, elements)| (undoing, elements, std::mem::take(unindexed)))
         })
     }
 
@@ -191,11 +195,6 @@ impl Precedents {
     #[inline]
     pub fn take_spent(&self) -> Vec<(Position, Identity)> {
         self.state.borrow_mut().as_mut().map(|state| std::mem::take(&mut state.this_try.spent)).unwrap_or_default()
-    }
-
-    /// Those of the elements that a lone pop has taken in this try.
-    pub fn of_taken(&self) -> Vec<Precedent> {
-        self.change(|state| std::mem::take(&mut state.this_try.unindexed))
     }
 
     /// Gives the script's dot to the precedents that it has not changed after all, so that none is waited for in vain.
@@ -293,6 +292,7 @@ impl Precedents {
     /// Ends a try, and gives what its client's cell must learn with the reply.
     #[inline]
     pub fn end_try(&self) -> Option<Box<Handout>> {
+        self.has_given.set(false);
         let Try { handout, .. } = std::mem::take(&mut self.state.borrow_mut().as_mut()?.this_try);
         (!handout.is_empty()).then(|| handout.into())
     }
@@ -361,12 +361,8 @@ impl Precedence for Judge<'_> {
                 }
             });
         }
-        if self.2
-            && let Some(at) = command.source(args, reply).map(Position::of)
-        {
-            self.0.change(|State { this_try: Try { identities, spent, .. }, .. }| {
-                spent.extend(identities.drain(..).map(|identity| (at, identity)));
-            });
+        if command.takes_into_reply() && !matches!(reply, Reply::Null | Reply::NullArray | Reply::Error(_)) {
+            self.0.has_given.set(true);
         }
         let listed = &self.1.listed;
         let may_list = matches!(command.group(), "sortedset" | "set" | "list") && !matches!(reply, Reply::Integer(_));
@@ -388,11 +384,24 @@ impl Precedence for Judge<'_> {
     }
 
     #[inline]
-    fn note_removal(&self, unit: Option<(&Unit, &[Closing])>) {
-        if self.0.lists_takes.get() || self.2 {
-            self.0.change(|State { this_try, .. }| {
-                this_try.removed.push(unit.map_or(WHOLE_KEY, |(unit, _)| xxh3_64(&unit.name)));
-                this_try.identities.extend(unit.map(|(unit, closings)| returned::identity(unit, closings)));
+    fn note_removal(&self, unit: Option<&Unit>) {
+        if self.0.lists_takes.get() {
+            self.0.change(|state| state.this_try.removed.push(Removed::of(unit)));
+        }
+    }
+
+    #[inline]
+    fn note_pop(&self, popped: Popped, unit: &Unit, closings: &[Closing]) {
+        if self.0.pledges.get() || self.2 {
+            let identity = returned::identity(unit, closings);
+            self.0.change(|State { this_try: Try { pledged, spent, .. }, .. }| {
+                spent.extend(self.2.then(|| (Position::of(popped.key), identity)));
+                if self.0.pledges.get() {
+                    let (undoing, elements) =
+                        pledged.get_or_insert_with(|| (Undoing::starting_with(popped), Vec::new()));
+                    undoing.add(popped, identity);
+                    elements.push(Removed::of(Some(unit)).element);
+                }
             });
         }
     }

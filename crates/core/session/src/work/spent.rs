@@ -56,12 +56,6 @@ impl Spent {
         drop(all);
         self.waker.get().into_iter().for_each(Waker::wake_by_ref);
     }
-
-    /// Removes those that have come back to this key, which is locked.
-    pub(super) fn remove_from(&self, name: &[u8], key: &mut dyn Key) {
-        let back = self.back.lock().get(&Blob::new(name)).cloned().unwrap_or_default();
-        back.units.iter().for_each(|(identity, unit)| returned::remove(key, unit, *identity));
-    }
 }
 
 impl Executor {
@@ -91,11 +85,29 @@ impl Executor {
         }
     }
 
+    /// The deletions of the notes of elements that this cell has taken, and that go back since no client has been given them.
+    pub fn unspend(&self, position: Position, identities: &[Identity]) -> Vec<Note> {
+        let noted = identities.iter().filter(|_| self.is_field());
+        noted.map(|identity| Note { name: spent_name(position, *identity), value: None }).collect()
+    }
+
+    /// Removes the spent elements that have come back to this key, which is locked. After an error it must give none.
+    pub(super) fn remove_spent_from(&self, name: &[u8], key: &mut dyn Key) -> Result<(), Refusal> {
+        let back = self.spent.back.lock().get(&Blob::new(name)).cloned().unwrap_or_default();
+        for (identity, unit) in &back.units {
+            if self.replica.note(&spent_name(Position::of(name), *identity))?.is_some() {
+                returned::remove(key, unit, *identity);
+            }
+        }
+        Ok(())
+    }
+
     /// Looks through keys that are locked, and about to be merged.
     fn find_spent(&self, keys: &[KeyDelta]) {
         for KeyDelta { position, key, units, .. } in keys {
             for (unit, identity) in units.iter().filter_map(|unit| Some((unit, returned::kept(unit)?))) {
-                if self.replica.note(&spent_name(*position, identity)).is_ok_and(|note| note.is_some()) {
+                // A note that cannot be read now is read again before any pop.
+                if !matches!(self.replica.note(&spent_name(*position, identity)), Ok(None)) {
                     probe!("session: an element that a field cell has given comes back");
                     self.spent.add(key.clone(), identity, unit.name.clone());
                     let note = Note { name: back_name(key, identity), value: Some(unit.name.clone()) };
@@ -112,9 +124,9 @@ impl Executor {
         self.spent.waker.get_or_init(|| waker.clone());
         let all = self.spent.back.lock().clone();
         for (name, back) in &all {
-            let remove = |locked: &mut [&mut dyn Key], _: &mut Notes| self.spent.remove_from(name, &mut *locked[0]);
+            let remove = |locked: &mut [&mut dyn Key], _: &mut Notes| self.remove_spent_from(name, &mut *locked[0]);
             let is_held = |map: &Arc<Map>| map.range_at(Position::of(name)).member(&self.cell).is_some();
-            let is_done = self.ahead.execute(&[name], Access::Delete, now, remove).is_ok()
+            let is_done = self.ahead.execute(&[name], Access::Delete, now, remove).is_ok_and(|it| it.value.is_ok())
                 || !self.view.load().map.as_ref().is_none_or(is_held);
             let mut left = self.spent.back.lock();
             if is_done && left.get(name).is_some_and(|it| it.count == back.count) {

@@ -4,12 +4,14 @@ mod appends;
 mod debts;
 mod doubts;
 mod far_restarts;
+mod large_returns;
 mod late_copies;
 mod lost_answers;
 mod open_bugs;
 mod returns;
 mod several_tags;
 mod thawing;
+mod unsent;
 mod whole_moves;
 
 use std::time::Duration;

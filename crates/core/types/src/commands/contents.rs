@@ -65,7 +65,8 @@ impl Contents {
         if !replaces && entry.exists() {
             return false;
         }
-        entry.delete();
+        // An empty result is no value, and so only deletes.
+        _ = if self.members.is_empty() { crate::parked::delete_shown(entry) } else { entry.delete() };
         let Self { kind, members, deadline_ms, is_counted, ends, precedents } = self;
         if ends.is_empty() {
             put(entry, kind, members, &precedents);

@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::list::{self, REPLACEMENT};
-use crate::{parked, precedents};
+use crate::{Place, parked, precedents};
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::write("lpush", -3, |entry, values| push(entry, End::Left, values, true)),
@@ -63,6 +63,10 @@ impl End {
     fn of(is_right: bool) -> Self {
         if is_right { Self::Right } else { Self::Left }
     }
+
+    fn place(self) -> Place {
+        if self == Self::Right { Place::Right } else { Place::Left }
+    }
 }
 
 fn ends(args: Args) -> Outcome<[End; 2]> {
@@ -105,7 +109,7 @@ fn read(entry: &mut Entry, indexes: Range<usize>, is_reversed: bool) -> Vec<(Blo
 
 fn take(entry: &mut Entry, end: End, count: usize) -> Outcome<Vec<Reply>> {
     let found = peek(entry, end, count)?.into_iter();
-    Ok(found.inspect(|(name, _)| _ = entry.remove_unit(name)).map(|(_, value)| value.into()).collect())
+    Ok(found.inspect(|(name, value)| entry.pop_unit(name, value, end.place())).map(|(_, value)| value.into()).collect())
 }
 
 fn pop(entry: &mut Entry, end: End, args: Args, command: &str) -> Outcome {
@@ -145,7 +149,7 @@ fn move_one(keys: &mut Keys, args: Args, [from, to]: [End; 2]) -> Outcome {
     let Some((name, value)) = keys.with(args[0], |entry| peek(entry, from, 1))?.pop() else { return Ok(Reply::Null) };
     // In this order, a list that is rotated keeps its deadline.
     keys.with(args[1], |entry| push(entry, to, &[&value], true))?;
-    keys.with(args[0], |entry| entry.remove_unit(&name));
+    keys.with(args[0], |entry| entry.pop_unit(&name, &value, from.place()));
     Ok(value.into())
 }
 

@@ -114,7 +114,7 @@ fn set_for(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outco
 
 fn get_and_delete(entry: &mut Entry, _: Args) -> Outcome {
     let old = get(entry)?;
-    entry.delete();
+    crate::parked::delete_shown(entry);
     Ok(old.into())
 }
 

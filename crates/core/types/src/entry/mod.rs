@@ -16,6 +16,7 @@ use crate::kind::{Kind, Tags, for_each_unit, member_of, scan_prefix};
 use crate::lost::Needs;
 use crate::precedents::Precedence;
 use crate::screened::Screened;
+use crate::undoing::{Place, Popped};
 use crate::{erasure, index, json, removal, value};
 
 /// A locked key behind the rules of type and expiry.
@@ -38,6 +39,8 @@ pub(crate) struct Entry<'a> {
     fixed_time_ms: Option<u64>,
     /// Unless its cell has no part in the precedents of elements.
     pub(crate) precedence: Option<&'a dyn Precedence>,
+    /// The key's name, if it has that.
+    pub(crate) name: &'a [u8],
     is_writing: bool,
     has_added: bool,
     has_removed: bool,
@@ -78,6 +81,7 @@ impl<'a> Entry<'a> {
             expected: None,
             fixed_time_ms: None,
             precedence: None,
+            name: b"",
             is_writing: false,
             has_added: false,
             has_removed: false,
@@ -187,11 +191,23 @@ impl<'a> Entry<'a> {
 
     /// Removes a unit if it shows, and says whether it did.
     pub(crate) fn remove_unit(&mut self, name: &[u8]) -> bool {
+        self.remove_unit_of(name, None)
+    }
+
+    /// The same for an element that a pop or a move gives.
+    pub(crate) fn pop_unit(&mut self, name: &[u8], element: &Blob, place: Place) {
+        self.remove_unit_of(name, Some(Popped { key: self.name, element, place }));
+    }
+
+    #[inline]
+    fn remove_unit_of(&mut self, name: &[u8], popped: Option<Popped>) -> bool {
         let is_element = matches!(Kind::named(name), Some(Kind::List | Kind::Ranked));
         let precedence = self.precedence.filter(|_| is_element);
         let was_there = self.read(name, |unit, closings| {
-            let note = || precedence.inspect(|it| it.note_removal(Some((unit, closings))));
-            value::is_visible(unit, closings).then(note)
+            value::is_visible(unit, closings).then(|| {
+                precedence.inspect(|it| it.note_removal(Some(unit)));
+                precedence.zip(popped).inspect(|(it, popped)| it.note_pop(*popped, unit, closings));
+            })
         });
         let was_there = was_there.is_some();
         if was_there {
@@ -235,7 +251,9 @@ impl<'a> Entry<'a> {
             return false;
         }
         let existed = self.exists();
-        if let Some(precedence) = self.precedence.filter(|_| existed) {
+        if let Some(precedence) =
+            self.precedence.filter(|_| existed && (self.tags.has(Kind::List) || self.tags.has(Kind::Ranked)))
+        {
             precedence.note_removal(None);
         }
         if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() || self.has_losers() {

@@ -81,6 +81,8 @@ pub(super) struct SeatState {
     pub noted: BTreeSet<Stretch>,
     /// By hash slot, how many [takes](super::takes) have been noted since.
     pub take_counts: BTreeMap<u16, usize>,
+    /// How far the runs of this home and of those that have promised had written then. No earlier leader had their later writes.
+    pub written_before: BTreeMap<Actor, u64>,
     /// By the last byte of their keys' positions, how many decisions have written and were not confirmed.
     pub unconfirmed_counts: BTreeMap<u8, usize>,
     /// A write that no second home has confirmed in good time, with its key.
@@ -328,6 +330,9 @@ impl Leases {
             true => _ = state.bystanders.remove(&streak.0),
             false => _ = state.bystanders.entry(streak.0).or_insert(round.asked_at + PLAIN_WAIT),
         }
+        if let Some(known) = &known {
+            state.written_before.insert(streak.0, known.most(&stretch.span()).get(streak.0));
+        }
         // One that is back and serves may have decided while it was cut off.
         if let Some(known) = known.as_ref().filter(|_| !holds || takes_copies) {
             state.owed.insert(home.clone(), known.clone());
@@ -481,7 +486,9 @@ impl Tenure {
                     ..self.seat.state.lock().clone()
                 });
                 // A home that has not answered may have led meanwhile.
-                state.lock().bystanders.retain(|run, _| round.grants.values().any(|((it, _), _)| it == run));
+                let has_answered = |run: &Actor| round.grants.values().any(|((it, _), _)| it == run);
+                state.lock().bystanders.retain(|run, _| has_answered(run));
+                state.lock().written_before.retain(|run, _| has_answered(run));
                 let seat = Arc::new(Seat { others: others.clone(), state, express: Arc::default() });
                 std::mem::replace(&mut self.seat, seat).void();
                 (self.streaks, self.kept_until) = (BTreeMap::new(), now + RETRY * 5);

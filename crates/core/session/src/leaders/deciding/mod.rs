@@ -2,6 +2,7 @@
 //!
 //! The home that has the lease is the key's *leader*. An asking cell only chooses which home to try.
 
+mod case;
 mod decision;
 mod doubts;
 mod express;
@@ -32,12 +33,12 @@ use doubts::{Doubts, Minutes};
 use itertools::Itertools;
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
-pub(crate) use pledges::Pledged;
 use pledges::Pledges;
+pub(crate) use pledges::{Pledged, is_of_pledge};
 pub(crate) use returns::Returns;
 pub(crate) use rounds::Rounds;
 use smallvec::SmallVec;
-pub(crate) use takes::WHOLE_KEY;
+pub(crate) use takes::Removed;
 
 use super::Leaders;
 use crate::connection::ReadMode;

@@ -3,11 +3,11 @@
 //! So an answer may be late or lost, and the leader may crash. [`Returns`](super::Returns) settles the pledges.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Now, Position, Span, protocol};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Note, Notes, Refusal};
 use cellmesh_types::{Precedent, Undoing};
@@ -20,8 +20,23 @@ use super::doubts::Grounds;
 use crate::wire::Ticket;
 use crate::work::{Executor, Ran, Stop};
 
-/// They read as notes of tokens whose user has no name, and so are deleted when those are.
+/// They read as notes of tokens whose user has no name, but the sweep of those passes over them.
 const PLEDGE_PREFIX: &[u8] = b"once1/user/\0pledge/";
+/// From protocol 9 on: says that a pledge is an orphan's, and how many of its pieces have gone back.
+const PROGRESS_PREFIX: &[u8] = b"once1/user/\0pledge-progress/";
+
+/// Why a pledge ends. Nothing else ends one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum End {
+    /// The reply has left its client's cell, or that cell has died with it.
+    Given,
+    /// Each element has gone back, or another leader has taken it too, or it has been given up by itself.
+    Settled,
+    /// An heir keeps it now.
+    HandedOn,
+    /// Its elements may be lost, for this reason.
+    GivenUp(&'static str),
+}
 
 /// The value of a pledge's note.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +77,8 @@ pub(crate) struct Pledged {
     pub(super) has_rival: bool,
     /// How many rounds of questions it has seen.
     pub(super) round_count: u8,
+    /// How many pieces an earlier run has put back, if that knew it to be an orphan's.
+    pub(super) returned_count: Option<usize>,
 }
 
 /// A cell's pledges, by [`Pledged::id`].
@@ -71,9 +88,20 @@ pub(crate) struct Pledges {
     /// Whether they are being looked at from time to time.
     pub(super) are_watched: AtomicBool,
     pub(super) waker: OnceLock<Waker>,
+    /// How many elements this run has given up.
+    pub given_up_count: AtomicU64,
 }
 
-pub(super) fn pledge_name(id: Ticket) -> Blob {
+/// Whether this note belongs to a pledge, and so must stay until that ends.
+pub(crate) fn is_of_pledge(name: &[u8]) -> bool {
+    name.starts_with(PLEDGE_PREFIX) || name.starts_with(PROGRESS_PREFIX)
+}
+
+fn progress_name(id: Ticket) -> Blob {
+    [PROGRESS_PREFIX, &id.to_bytes()].concat().into()
+}
+
+fn pledge_name(id: Ticket) -> Blob {
     [PLEDGE_PREFIX, &id.to_bytes()].concat().into()
 }
 
@@ -94,6 +122,7 @@ impl Pledged {
             heir,
             has_rival: false,
             round_count: 0,
+            returned_count: None,
         }
     }
 
@@ -161,7 +190,6 @@ impl Executor {
         notes: &mut Notes,
         now: Now,
     ) -> Pledged {
-        assert_eq!(undoing.elements.len(), elements.len(), "a pop gives what it takes");
         let (position, run) = (Position::of(&undoing.key), self.replica.actor());
         let (grounds, stands) = mandate.minutes.pending.as_ref().and_then(|it| it.grounds_at(position)).unzip();
         let (origin, is_sure) = (origin.clone(), grounds.is_none());
@@ -190,7 +218,43 @@ impl Executor {
         for (_, value) in self.replica.notes(PLEDGE_PREFIX, b"", usize::MAX)? {
             self.take_up_pledge(self.tokens.value_of(&value)?, Lsn::default());
         }
+        for (id, pledged) in self.leaders.deciding.pledges.all.lock().iter_mut() {
+            let progress = self.replica.note(&progress_name(*id))?;
+            pledged.returned_count = progress.map(|value| self.tokens.value_of(&value)).transpose()?;
+        }
         Ok(())
+    }
+
+    /// The note that says how many pieces of an orphan's pledge have gone back.
+    pub(super) fn progress_note(&self, id: Ticket, returned_count: usize) -> Option<Note> {
+        let note = || Note { name: progress_name(id), value: Some(self.tokens.lasting(&returned_count)) };
+        self.replica.allows(protocol::V9).then(note)
+    }
+
+    /// Logs and counts elements that will never go back.
+    pub(super) fn give_up_elements(&self, key: &[u8], count: usize, reason: &str) {
+        self.leaders.deciding.pledges.given_up_count.fetch_add(count as u64, Ordering::Relaxed);
+        self.host.note_unreturned(key, count, reason, true);
+    }
+
+    /// Deletes these pledges, and other notes with them.
+    pub(super) fn end_pledges(&self, ids: &[Ticket], end: End, others: Vec<Blob>) {
+        if ids.is_empty() {
+            return;
+        }
+        if let End::GivenUp(reason) = end {
+            for pledge in ids.iter().map(|id| self.read_pledge(*id).ok().flatten()) {
+                let (key, count) = pledge.map_or((Blob::default(), 1), |it| (it.undoing.key, it.elements.len()));
+                self.give_up_elements(&key, count, reason);
+            }
+        }
+        let may_have_progress = matches!(end, End::Settled | End::GivenUp(_)) && self.replica.allows(protocol::V9);
+        let progress = ids.iter().filter(|_| may_have_progress).map(|id| progress_name(*id));
+        let names = ids.iter().map(|id| pledge_name(*id)).chain(progress).chain(others);
+        // A disk that fails now has them settled again after its restart.
+        drop(self.replica.put_notes_in_reserve(names.map(|name| Note { name, value: None }).collect()));
+        let mut all = self.leaders.deciding.pledges.all.lock();
+        ids.iter().for_each(|id| _ = all.remove(id));
     }
 
     /// Takes over the pledges of a drained cell. Their pops have no rivals.

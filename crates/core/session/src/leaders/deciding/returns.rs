@@ -2,32 +2,32 @@
 //!
 //! 1. The cell of the pop's client says whether it has given the elements, or never will. It is not asked about a reply that has never left.
 //! 2. If it never will and the pop was not confirmed, the other core cells say which of them they have [taken](super::takes) too.
-//! 3. The rest go back to the end that they came from, by a write under a token. Only then does the pledge go.
+//! 3. The rest go back to the end that they came from, in [pieces](super::case). Only then does the pledge go.
 //!
 //! Only a home can take the second step, and a dark ship may be asked days later. So a pledge that lasts is saved as confirmed, or if a
 //! restart has forgotten that, takes that step first. Its cell leaves the key's range only after that.
 //!
 //! A drained cell may then be retired. So it first leaves its pledges to an *heir*.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, probe};
+use cellmesh_crdt::{Blob, CellId, Dot, Now, probe};
 use cellmesh_forward::succession_at;
 use cellmesh_map::{Map, Standing};
-use cellmesh_replica::Note;
-use itertools::Itertools;
 
+use super::case::Case;
 use super::doubts::Grounds;
-use super::pledges::{Pledge, Pledged, pledge_name};
+use super::pledges::{End, Pledged};
 use super::takes::take_name;
 use crate::Service;
 use crate::forward::{self, Job, Outcome};
 use crate::leaders::lease::Line;
 use crate::wire::{Elements, Fate, Ticket};
-use crate::work::{Attempt, Executor, Script, Step, Token, Work, encode_request};
+use crate::work::{Executor, Work};
 
 /// The time between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -39,6 +39,10 @@ const CLAIMS_MAX: usize = 1 << 15;
 const LASTING_ROUNDS: u8 = 3;
 /// So many of those are asked about at a time.
 const EARLY_CASES_MAX: usize = 64;
+/// No further case asks anything while so many questions are unanswered, or their returns are this large.
+const ASKED_MAX: usize = 256;
+const RETURNING_BYTES_MAX: usize = 4 << 20;
+const NO_NOTE: End = End::GivenUp("the note of their pledge is gone");
 /// A bequest takes no further pledge once it is this large.
 const BEQUEST_BYTES: usize = 256 << 10;
 
@@ -49,31 +53,22 @@ pub(crate) struct Returns {
     asked: BTreeMap<usize, (CellId, Question)>,
     asked_count: usize,
     cases: BTreeMap<Ticket, Case>,
+    /// Those that have yet to be looked at, by their pops.
+    ready: BTreeSet<(Dot, Ticket)>,
+    returning_bytes: usize,
+    round: u64,
     due_at: Duration,
     calls_at: Duration,
 }
 
-#[derive(PartialEq)]
 enum Question {
     Fates(Vec<Ticket>),
     Takes(Ticket),
-    Return(Ticket),
+    /// With its size.
+    Return(Ticket, usize),
     Bequest(Vec<Ticket>),
     /// It only makes a link, over which the home can ask.
     Call,
-}
-
-/// A pledge whose elements are, or may have to be, returned.
-struct Case {
-    pledged: Pledged,
-    pledge: Pledge,
-    /// Whether it is known that no client has been given them.
-    is_orphan: bool,
-    /// The cells that have said which of its elements they have taken, and whether any has taken each.
-    heard: BTreeSet<CellId>,
-    taken: Vec<bool>,
-    /// Whether the elements to return are chosen for good.
-    is_judged: bool,
 }
 
 impl Returns {
@@ -86,26 +81,28 @@ impl Returns {
             return None;
         }
         let mut questions = Vec::new();
-        let mut has_news = false;
         for (ticket, outcome) in self.line.collect(waker) {
             if let forward::Ticket::Task(_, index) = ticket
                 && let Some((cell, question)) = self.asked.remove(&index)
             {
-                has_news |= self.hear(executor, (cell, question), outcome);
+                self.hear(executor, (cell, question), outcome);
             }
         }
         let (view, is_due) = (executor.view.load(), now.uptime >= self.due_at);
         if is_due {
-            self.due_at = now.uptime + PAUSE;
+            (self.due_at, self.round) = (now.uptime + PAUSE, self.round + 1);
         }
-        if let Some(map) = view.map.as_ref().filter(|_| is_due || has_news) {
+        if let Some(map) = view.map.as_ref().filter(|_| is_due || !self.ready.is_empty()) {
             if is_due {
                 self.review(executor, now);
                 questions.extend(self.bequeath(executor, map, now));
                 questions.extend(self.ask_origins(executor, map));
                 questions.extend(self.call_homes(executor, map, now));
+                if self.ready.is_empty() {
+                    self.ready.extend(self.cases.iter().map(|(id, case)| (case.pledged.dot, *id)));
+                }
             }
-            questions.extend(self.advance_cases(executor, map));
+            questions.extend(self.advance_cases(executor, map, waker));
         }
         let jobs = Vec::from_iter(questions.into_iter().map(|(work, cell, question)| {
             self.asked_count += 1;
@@ -132,7 +129,7 @@ impl Returns {
         self.cases.retain(|id, case| case.is_orphan || all.get(id).is_some_and(Pledged::is_forgotten));
         for (id, pledged) in all.iter_mut() {
             pledged.round_count = pledged.round_count.saturating_add(1);
-            if pledged.is_unanswered() {
+            if pledged.is_unanswered() || pledged.returned_count.is_some() {
                 unanswered.push(*id);
             } else if pledged.round_count >= LASTING_ROUNDS && !self.cases.contains_key(id) {
                 forgotten.extend(pledged.is_forgotten().then_some(*id));
@@ -151,8 +148,7 @@ impl Returns {
         self.cases.get(id).is_some_and(|case| case.is_orphan)
     }
 
-    /// Returns whether a case can go on at once.
-    fn hear(&mut self, executor: &Executor, (cell, question): (CellId, Question), outcome: Outcome) -> bool {
+    fn hear(&mut self, executor: &Executor, (cell, question): (CellId, Question), outcome: Outcome) {
         match question {
             Question::Fates(ids) => {
                 let fates = ids.into_iter().zip(outcome.into_value::<Vec<Fate>>().unwrap_or_default());
@@ -168,68 +164,73 @@ impl Returns {
                     }
                 }
                 drop(all);
-                executor.end_pledges(&given, Vec::new());
+                executor.end_pledges(&given, End::Given, Vec::new());
                 orphans.iter().for_each(|id| self.open_case(executor, *id, true));
-                !orphans.is_empty()
             }
             Question::Takes(id) => {
-                let (Some(case), Ok(Some(taken))) =
-                    (self.cases.get_mut(&id), outcome.into_value::<Option<Vec<bool>>>())
-                else {
-                    return false;
-                };
-                if !case.is_judged && !case.pledged.is_sure() && taken.len() == case.taken.len() {
-                    case.taken.iter_mut().zip(taken).for_each(|(any, this)| *any |= this);
-                    return case.heard.insert(cell);
+                let Some(case) = self.cases.get_mut(&id) else { return };
+                case.asked.remove(&cell);
+                match outcome.into_value::<Option<Vec<bool>>>() {
+                    _ if case.is_judged || case.pledged.is_sure() => {}
+                    Ok(Some(taken)) if taken.len() == case.taken.len() => {
+                        case.taken.iter_mut().zip(taken).for_each(|(any, this)| *any |= this);
+                        let disk = case.pledge.grounds.as_ref().and_then(|it| it.disk_of(&cell));
+                        if disk.is_some() && disk != executor.view.load().disk_of(&cell) {
+                            case.doubt = Some("another home has lost the disk that says whether it has given them");
+                        }
+                        case.heard.insert(cell);
+                    }
+                    _ => case.due_round = self.round + 1,
                 }
-                false
+                self.ready.insert((case.pledged.dot, id));
             }
-            Question::Return(id) => {
-                if matches!(outcome, Outcome::Done { .. }) {
-                    probe!("session: a leader returns what a pop has taken");
-                    self.end(executor, id);
-                }
-                false
+            Question::Return(id, bytes) => {
+                self.returning_bytes -= bytes;
+                let Some(case) = self.cases.get_mut(&id) else { return };
+                case.is_returning = false;
+                case.hear_return(executor, &outcome, self.round);
+                self.ready.insert((case.pledged.dot, id));
             }
             Question::Bequest(ids) => {
                 if outcome.into_value::<()>().is_ok() {
                     probe!("session: a drained leader has handed over its pledges");
-                    executor.end_pledges(&ids, Vec::new());
+                    executor.end_pledges(&ids, End::HandedOn, Vec::new());
                 }
-                false
             }
             Question::Call => {
                 if matches!(outcome, Outcome::Failed(_)) {
                     executor.claims.uncalled.lock().insert(cell);
                 }
-                false
             }
         }
     }
 
     fn open_case(&mut self, executor: &Executor, id: Ticket, is_orphan: bool) {
-        if let Some(case) = self.cases.get_mut(&id) {
-            case.is_orphan |= is_orphan;
-            return;
-        }
-        let pledged = executor.leaders.deciding.pledges.all.lock().get(&id).cloned();
-        match (pledged, executor.read_pledge(id)) {
-            (Some(pledged), Ok(Some(pledge))) => {
-                let (heard, taken) = (BTreeSet::new(), vec![false; pledge.elements.len()]);
-                self.cases.insert(id, Case { pledged, pledge, is_orphan, heard, taken, is_judged: false });
+        if let Entry::Vacant(place) = self.cases.entry(id) {
+            let Some(pledged) = executor.leaders.deciding.pledges.all.lock().get(&id).cloned() else { return };
+            match executor.read_pledge(id) {
+                Ok(Some(pledge)) => _ = place.insert(Case::new(pledged, pledge)),
+                Ok(None) => return executor.end_pledges(&[id], NO_NOTE, Vec::new()),
+                // The disk may be read again in the next round.
+                Err(_) => return,
             }
-            // It has had a token's life.
-            (_, Ok(_)) => executor.end_pledges(&[id], Vec::new()),
-            // The disk may be read again in the next round.
-            (_, Err(_)) => {}
+        }
+        if let Some(case) = self.cases.get_mut(&id).filter(|case| is_orphan && !case.is_orphan) {
+            case.make_orphan(executor);
+            self.ready.insert((case.pledged.dot, id));
         }
     }
 
     /// Ends an orphan's pledge, and withdraws its takes of the elements that it has left to others.
     fn end(&mut self, executor: &Executor, id: Ticket) {
-        let Some(Case { pledged, pledge, taken, .. }) = self.cases.remove(&id) else { return };
+        let Some(Case { pledged, pledge, taken, doubt, .. }) = self.cases.remove(&id) else { return };
+        doubt.inspect(|reason| executor.give_up_elements(&pledge.undoing.key, taken.len(), reason));
         let left = pledge.elements.iter().zip(taken).filter(|(_, is_taken)| *is_taken);
-        executor.end_pledges(&[id], left.map(|(element, _)| take_name(pledged.position, *element, id)).collect());
+        executor.end_pledges(
+            &[id],
+            End::Settled,
+            left.map(|(element, _)| take_name(pledged.position, *element, id)).collect(),
+        );
     }
 
     /// Sends the next of a drained cell's pledges to their heirs, each once its disk says which that is.
@@ -248,8 +249,7 @@ impl Returns {
         for (id, position, heir, _) in due.into_iter().filter(|(.., lsn)| *lsn <= executor.replica.synced()) {
             let Ok(pledge) = executor.read_pledge(id) else { continue };
             let Some(pledge) = pledge else {
-                // It has had a token's life.
-                executor.end_pledges(&[id], Vec::new());
+                executor.end_pledges(&[id], NO_NOTE, Vec::new());
                 continue;
             };
             let Some(heir) = heir else {
@@ -291,7 +291,11 @@ impl Returns {
                 _ => {}
             }
         }
-        executor.end_pledges(&gone, Vec::new());
+        executor.end_pledges(
+            &gone,
+            End::GivenUp("the cell of their client was retired before it had told"),
+            Vec::new(),
+        );
         let ask = |(origin, claims): (CellId, Vec<_>)| {
             let (ids, claims) = claims.into_iter().take(CLAIMS_MAX).unzip();
             (Work::Fates(claims), origin, Question::Fates(ids))
@@ -310,36 +314,24 @@ impl Returns {
     }
 
     /// The latest pop is undone first, so that the elements come to stand in their old order.
-    fn advance_cases(&mut self, executor: &Executor, map: &Map) -> Vec<(Work, CellId, Question)> {
-        let (mut questions, mut ended) = (Vec::new(), Vec::new());
-        let is_asked = |question: Question, cell: Option<&CellId>| {
-            self.asked.values().any(|(its, it)| *it == question && cell.is_none_or(|cell| cell == its))
-        };
-        for (&id, case) in self.cases.iter_mut().sorted_by_key(|(_, it)| it.pledged.dot).rev() {
-            let Pledged { position, dot, lsn, .. } = case.pledged;
-            if lsn > executor.replica.synced() || is_asked(Question::Return(id), None) {
+    fn advance_cases(&mut self, executor: &Executor, map: &Map, waker: &Waker) -> Vec<(Work, CellId, Question)> {
+        let mut questions = Vec::new();
+        // Each cell may have a question about its claims open beside those.
+        let asked_max = ASKED_MAX + map.cells().count();
+        while self.asked.len() + questions.len() < asked_max
+            && self.returning_bytes < RETURNING_BYTES_MAX
+            && let Some(&(dot, id)) = self.ready.last()
+        {
+            let case = self.cases.get_mut(&id).filter(|case| !case.is_returning && case.due_round <= self.round);
+            if let Some(case) = case.as_ref().filter(|case| case.pledged.lsn > executor.replica.synced()) {
+                executor.replica.wake_when_synced(case.pledged.lsn, waker);
+                break;
+            }
+            self.ready.remove(&(dot, id));
+            let Some(case) = case else { continue };
+            if !Self::judge(case, executor, map, &mut questions) {
                 continue;
             }
-            let grounds = case.pledge.grounds.as_ref().filter(|_| !case.is_judged && !case.pledged.is_sure());
-            if let Some((grounds, pop)) = grounds.and_then(|it| Some((it, it.writes(|_| Some(dot)).pop()?))) {
-                let witnesses = executor.witnesses(map, grounds, std::slice::from_ref(&pop));
-                if witnesses.is_none() {
-                    case.taken.fill(true);
-                }
-                let unheard = &witnesses.unwrap_or_default() - &case.heard;
-                if !unheard.is_empty() && case.taken.contains(&false) {
-                    for cell in unheard.into_iter().filter(|cell| !is_asked(Question::Takes(id), Some(cell))) {
-                        let (disk, pop, elements) = (grounds.disk_of(&cell), pop.clone(), case.pledge.elements.clone());
-                        questions.push((
-                            Work::Takes(Elements { disk, pop, elements }.into()),
-                            cell,
-                            Question::Takes(id),
-                        ));
-                    }
-                    continue;
-                }
-            }
-            case.is_judged = true;
             if !case.is_orphan {
                 probe!("session: the homes judge a pledge of an earlier run");
                 let mut all = executor.leaders.deciding.pledges.all.lock();
@@ -347,40 +339,43 @@ impl Returns {
                     .and_modify(|it| if case.taken.contains(&true) { it.has_rival = true } else { it.clear() });
                 continue;
             }
+            let position = case.pledged.position;
             let is_served = executor.view.load().serves(position);
             let home = if is_served { Some(&executor.cell) } else { succession_at(map, position).first().copied() };
-            match case.taken.contains(&false) {
-                true => questions.extend(home.map(|home| (case.undoing(id), home.clone(), Question::Return(id)))),
-                false => ended.push(id),
+            match (case.next_return(), home) {
+                (None, _) => self.end(executor, id),
+                (Some(work), Some(home)) => {
+                    let bytes = work.request_bytes();
+                    (case.is_returning, self.returning_bytes) = (true, self.returning_bytes + bytes);
+                    questions.push((work, home.clone(), Question::Return(id, bytes)));
+                }
+                (Some(_), None) => {}
             }
         }
-        ended.into_iter().for_each(|id| self.end(executor, id));
         questions
     }
-}
 
-impl Case {
-    /// The write that puts back what nobody else has taken. No client can give its token, since that has no user.
-    fn undoing(&self, id: Ticket) -> Work {
-        let commands = self.pledge.undoing.commands().zip(&self.taken).rev().filter(|(_, is_taken)| !**is_taken);
-        let earlier = self.pledge.precedents.iter().map(|it| Step::After(it.clone().into()));
-        let steps = commands.map(|(args, _)| Step::Command(encode_request(&args))).chain(earlier).collect();
-        let token = Token { user: Blob::default(), text: id.to_bytes()[..].into(), is_shared: false };
-        let attempt = Some(Attempt { token, digest: 0, digest_of_messages: None, ticket: None });
-        Work::Script(Script { steps, attempt, ..Script::default() }.into())
-    }
-}
-
-impl Executor {
-    /// Deletes these pledges, and other notes with them.
-    fn end_pledges(&self, ids: &[Ticket], others: Vec<Blob>) {
-        if ids.is_empty() {
-            return;
+    /// Returns whether it is known which elements other leaders have taken too. If not, those that have yet to say are asked.
+    fn judge(case: &mut Case, executor: &Executor, map: &Map, questions: &mut Vec<(Work, CellId, Question)>) -> bool {
+        let grounds = case.pledge.grounds.as_ref().filter(|_| !case.is_judged && !case.pledged.is_sure());
+        if let Some((grounds, pop)) = grounds.and_then(|it| Some((it, it.writes(|_| Some(case.pledged.dot)).pop()?))) {
+            let Some(witnesses) = executor.witnesses(map, grounds, std::slice::from_ref(&pop)) else {
+                case.doubt = Some("their leader is no home any more, and cannot tell whether another has given them");
+                case.taken.fill(true);
+                case.is_judged = true;
+                return true;
+            };
+            let unheard = &witnesses - &case.heard;
+            if !unheard.is_empty() && case.taken.contains(&false) {
+                for cell in unheard.into_iter().filter(|cell| case.asked.insert(cell.clone())) {
+                    let (disk, pop, elements) = (grounds.disk_of(&cell), pop.clone(), case.pledge.elements.clone());
+                    let work = Work::Takes(Elements { disk, pop, elements }.into());
+                    questions.push((work, cell, Question::Takes(case.pledged.id())));
+                }
+                return false;
+            }
         }
-        let names = ids.iter().map(|id| pledge_name(*id)).chain(others);
-        // A disk that fails now has them settled again after its restart.
-        drop(self.replica.put_notes_in_reserve(names.map(|name| Note { name, value: None }).collect()));
-        let mut all = self.leaders.deciding.pledges.all.lock();
-        ids.iter().for_each(|id| _ = all.remove(id));
+        case.is_judged = true;
+        true
     }
 }

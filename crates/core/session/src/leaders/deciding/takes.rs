@@ -7,21 +7,24 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Dot, Now, Position, Vector};
+use cellmesh_crdt::{Blob, Dot, Now, Position, Unit, Vector};
 use cellmesh_replica::{Lsn, Notes};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Mandate;
-use super::lease::Seat;
+use super::lease::{Seat, SeatState};
 use crate::wire::{Doubted, Elements, Ticket};
 use crate::work::{Executor, Ran, Stop};
 
 /// They read as notes of tokens whose user has no name, and so are deleted when those are.
 const TAKE_PREFIX: &[u8] = b"once1/user/\0take/";
 /// Stands for every element of a key.
-pub(crate) const WHOLE_KEY: u64 = 0;
-/// Stands for every element of a hash slot, once a lease has noted so many there.
+const WHOLE_KEY: u64 = 0;
+/// Stood for every element of a hash slot, in notes of release 0.8.0.
 const WHOLE_HASH_SLOT: u64 = 1;
+/// Once a lease has noted so many in a hash slot, it leaves out the elements that no earlier leader can have had.
 const TAKES_MAX: usize = 1 << 14;
 
 /// The value of a take's note.
@@ -32,6 +35,23 @@ pub(super) struct Take {
     pub seen: Vector,
     /// The pledge that has the element.
     pub pledge: Option<Ticket>,
+}
+
+/// An element that a decision has removed.
+#[derive(Clone, Copy)]
+pub(crate) struct Removed {
+    /// The hash of its unit's name, or [`WHOLE_KEY`].
+    pub element: u64,
+    /// The write that made all of it, if one did.
+    pub made_by: Option<Dot>,
+}
+
+impl Removed {
+    /// That unit, or else the whole key.
+    pub fn of(unit: Option<&Unit>) -> Self {
+        let dots = unit.iter().flat_map(|unit| &unit.parts).flat_map(|part| &part.versions).map(|it| it.dot);
+        Self { element: unit.map_or(WHOLE_KEY, |unit| xxh3_64(&unit.name)), made_by: { dots }.all_equal_value().ok() }
+    }
 }
 
 /// A key of a decision at which takes are to be noted.
@@ -60,21 +80,25 @@ impl Executor {
     pub fn note_takes(
         &self,
         mandate: &Mandate,
-        (taken, pledge): (&[(Position, u64)], Option<Ticket>),
+        (taken, pledge): (&[(Position, Removed)], Option<Ticket>),
         notes: &mut Notes,
         now: Now,
     ) {
         for (at, seat, Take { dot, seen, .. }) in &mandate.minutes.watched {
-            let elements = Vec::from_iter(taken.iter().filter(|(its, _)| its == at).map(|(_, element)| *element));
             let mut state = seat.state.lock();
-            let count = state.take_counts.entry(at.hash_slot()).or_default();
-            if elements.is_empty() || *count > TAKES_MAX {
+            let SeatState { take_counts, written_before, .. } = &mut *state;
+            written_before.entry(dot.actor).or_insert_with(|| self.replica.last_dot().sequence);
+            let is_new =
+                |dot: Dot| dot.is_pending() || written_before.get(&dot.actor).is_some_and(|it| dot.sequence > *it);
+            let count = take_counts.entry(at.hash_slot()).or_default();
+            let noted =
+                taken.iter().filter(|(its, it)| its == at && (*count < TAKES_MAX || !it.made_by.is_some_and(is_new)));
+            let elements = Vec::from_iter(noted.map(|(_, it)| it.element));
+            *count += elements.len();
+            drop(state);
+            if elements.is_empty() {
                 continue;
             }
-            *count += elements.len();
-            let (elements, pledge) =
-                if *count > TAKES_MAX { (vec![WHOLE_HASH_SLOT], None) } else { (elements, pledge) };
-            drop(state);
             let value = self.tokens.outlasting(&Take { dot: *dot, seen: seen.clone(), pledge }, now);
             let ticket = pledge.unwrap_or_else(|| self.tokens.new_ticket());
             for element in elements {

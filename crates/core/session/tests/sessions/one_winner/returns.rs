@@ -5,10 +5,10 @@ use cellmesh_map::CellSpec;
 
 use super::*;
 
-const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
-const RANKED: &str = "ZADD {q} 0 old 0.1 a 2 b 3 c inf d; ZPOPMIN {q}";
+pub(super) const LIST: &str = "RPUSH {q} old a b c d; LPOP {q}";
+pub(super) const RANKED: &str = "ZADD {q} 0 old 0.1 a 2 b 3 c inf d; ZPOPMIN {q}";
 /// What fills a key, what shows it, and its pops.
-const KINDS: [(&str, &str, &[&str]); 4] = [
+pub(super) const KINDS: [(&str, &str, &[&str]); 4] = [
     (
         LIST,
         "LRANGE {q} 0 -1",
@@ -20,7 +20,7 @@ const KINDS: [(&str, &str, &[&str]); 4] = [
 ];
 
 /// Gives a world in which these commands have run, and the homes of `{q}`.
-fn filled(commands: &str) -> (World, [&'static str; 3]) {
+pub(super) fn filled(commands: &str) -> (World, [&'static str; 3]) {
     let mut world = World::meshed(3);
     let homes = homes_of(&world, "{q}");
     assert!(!world.run_at(FIELD, commands).contains('-'));
@@ -29,7 +29,7 @@ fn filled(commands: &str) -> (World, [&'static str; 3]) {
 }
 
 /// Sends a pop on a connection of its own, and goes on until it has run at that home.
-fn start_pop(world: &mut World, asker: &str, leader: &str, pop: &str) -> Client {
+pub(super) fn start_pop(world: &mut World, asker: &str, leader: &str, pop: &str) -> Client {
     let (client, before) = (world.connect(asker), world[leader].replica.published().history.end);
     world.send(client, pop);
     while world[leader].replica.published().history.end == before {
@@ -39,7 +39,7 @@ fn start_pop(world: &mut World, asker: &str, leader: &str, pop: &str) -> Client 
 }
 
 /// Has the leader run the field cell's pop, and die before any other home has it. The client hangs up.
-fn lose_uncopied(world: &mut World, leader: &'static str, pop: &str) {
+pub(super) fn lose_uncopied(world: &mut World, leader: &'static str, pop: &str) {
     world.hold(leader, TaskKind::Send, true);
     let client = start_pop(world, FIELD, leader, pop);
     world.hang_up(client);
@@ -48,7 +48,7 @@ fn lose_uncopied(world: &mut World, leader: &'static str, pop: &str) {
     world.pass(SECOND * 3);
 }
 
-fn pledge_count(world: &World, cell: &str) -> usize {
+pub(super) fn pledge_count(world: &World, cell: &str) -> usize {
     world[cell].replica.notes(b"once1/user/\0pledge/", b"", usize::MAX).unwrap().len()
 }
 
@@ -220,7 +220,7 @@ fn an_element_goes_back_after_its_ship_was_dark_and_restarted_and_its_slot_has_m
 }
 
 /// The field cell's pop has run, and that cell has gone dark before the answer. Returns the homes.
-fn lose_answer_to_the_dark(copies: usize) -> (World, [&'static str; 2]) {
+pub(super) fn lose_answer_to_the_dark(copies: usize) -> (World, [&'static str; 2]) {
     let mut world = World::meshed(copies);
     let [first] = homes_of(&world, "{q}");
     let second = if copies > 1 { homes_of::<2>(&world, "{q}")[1] } else { core_besides([first; 2]) };
@@ -419,7 +419,7 @@ fn a_pop_whose_own_disk_holds_back_its_reply_loses_nothing() {
 }
 
 /// Fills `{own}q`, which the field cell holds. Returns its leader, and another home.
-fn filled_at_the_ship(fill: &str) -> (World, [&'static str; 2]) {
+pub(super) fn filled_at_the_ship(fill: &str) -> (World, [&'static str; 2]) {
     let mut world = World::meshed(3);
     let [leader, asker, _] = homes_of(&world, "{own}q");
     assert!(!world.run_at(FIELD, &fill.replace("{q}", "{own}q")).contains('-'));
@@ -428,7 +428,7 @@ fn filled_at_the_ship(fill: &str) -> (World, [&'static str; 2]) {
 }
 
 /// The pop has run, and its answer will come to no client.
-fn pop_in_vain(world: &mut World, [leader, asker]: [&str; 2], pop: &str) {
+pub(super) fn pop_in_vain(world: &mut World, [leader, asker]: [&str; 2], pop: &str) {
     world.hold_answers(leader, asker, SECOND / 2);
     let client = start_pop(world, asker, leader, pop);
     world.hang_up(client);
@@ -467,9 +467,7 @@ fn a_pop_that_waits_for_a_dark_ship_to_serve_gets_its_element() {
     }
 }
 
-/// A known bug: see `journal/bugs/returns-2-a-ships-finished-job-comes-back.md`.
 #[test]
-#[should_panic(expected = "has come back")]
 fn an_element_that_a_starting_ship_has_popped_does_not_go_back() {
     let (mut world, homes @ [leader, _]) = filled_at_the_ship(LIST);
     assert_eq!(pop_at_a_starting_ship(&mut world, "LPOP {own}q"), "a");
@@ -478,6 +476,24 @@ fn an_element_that_a_starting_ship_has_popped_does_not_go_back() {
     world.cut(FIELD, &[]);
     world.pass(SECOND * 30);
     assert_eq!(world.run_at(leader, "LLEN {own}q"), "3", "a finished job has come back");
+}
+
+#[test]
+fn an_element_that_a_starting_ship_has_popped_in_vain_goes_back_and_stays() {
+    for (fill, pop, count) in [(LIST, "LPOP {own}q\n", "LLEN {own}q"), (RANKED, "ZPOPMIN {own}q\n", "ZCARD {own}q")] {
+        let (mut world, homes @ [leader, _]) = filled_at_the_ship(fill);
+        world.cut(FIELD, &CORES);
+        world.reboot(FIELD);
+        world.step();
+        drop(super::unsent::await_reply(&mut world, FIELD, false, pop));
+        world.pass(SECOND * 3);
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        // It passes through the ship's merges once more.
+        pop_in_vain(&mut world, homes, &pop.replace('\n', ""));
+        world.pass(SECOND * 3);
+        assert_eq!([leader, FIELD].map(|cell| world.run_at(cell, count)), ["4"; 2], "{pop}");
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index::{self, Scored};
 use crate::kind::Kind;
+use crate::undoing::Place;
 
 pub(crate) const COMMANDS: &[Command] = &[
     Command::read("zrange", -4, |entry, args| range(entry, args, None)),
@@ -117,6 +118,15 @@ impl<'a> Query<'a> {
     }
 }
 
+/// Takes up to so many members from one end, to give them.
+fn pop_members(entry: &mut Entry, is_highest: bool, count: usize) -> Outcome<Vec<Scored>> {
+    let items = Query::from_end(is_highest, count).read(entry)?;
+    for Scored { score, member } in &items {
+        entry.pop_unit(&Kind::Ranked.unit_name(member), member, Place::Score(*score));
+    }
+    Ok(items)
+}
+
 fn range(entry: &mut Entry, args: Args, fixed: Option<(By, bool)>) -> Outcome {
     let query = Query::parse(args, fixed, false)?;
     Ok(super::reply(query.read(entry)?, query.has_scores))
@@ -138,7 +148,7 @@ fn remove_range(entry: &mut Entry, args: Args, by: By) -> Outcome {
 
 fn pop(entry: &mut Entry, args: Args, is_highest: bool) -> Outcome {
     let count = arguments::optional(args)?.map(|text| arguments::count(text, 0, Failure::NOT_POSITIVE)).transpose()?;
-    let items = Query::from_end(is_highest, count.unwrap_or(1)).take(entry)?;
+    let items = pop_members(entry, is_highest, count.unwrap_or(1))?;
     Ok(match count {
         Some(_) => super::reply(items, true),
         None => Reply::Array(items.into_iter().flat_map(flat_pair).collect()),
@@ -148,7 +158,7 @@ fn pop(entry: &mut Entry, args: Args, is_highest: bool) -> Outcome {
 fn pop_from_first(keys: &mut Keys, args: Args) -> Outcome {
     let (names, is_highest, count) = arguments::multi_pop(args, ENDS)?;
     for name in names {
-        let items = keys.with(name, |entry| Query::from_end(is_highest, count).take(entry))?;
+        let items = keys.with(name, |entry| pop_members(entry, is_highest, count))?;
         if !items.is_empty() {
             let pairs = items.into_iter().map(|item| Reply::Array(flat_pair(item).into()));
             return Ok(Reply::Array(vec![Reply::bulk(name), Reply::Array(pairs.collect())]));
@@ -162,7 +172,7 @@ fn pop_one(keys: &mut Keys, args: Args, is_highest: bool) -> Outcome {
     let (timeout, names) = args.split_last().ok_or(Failure::SYNTAX)?;
     timeout_ms(timeout)?;
     for name in names {
-        if let Some(item) = keys.with(name, |entry| Query::from_end(is_highest, 1).take(entry))?.pop() {
+        if let Some(item) = keys.with(name, |entry| pop_members(entry, is_highest, 1))?.pop() {
             return Ok(Reply::Array([Reply::bulk(name)].into_iter().chain(flat_pair(item)).collect()));
         }
     }
