@@ -307,6 +307,9 @@ impl World {
 
     /// Loses power, half the time between a write to the log and its sync.
     pub fn crash(&mut self, index: usize) {
+        if self.is_held_up(index) {
+            self.end_holdup();
+        }
         self.note_core_disk(index);
         self.cells[index]
             .process

@@ -22,7 +22,7 @@ impl World {
         fuse_final(&mut arguments, 0);
         let command = Command::find(arguments[0]).unwrap_or_else(|| panic!("there is no command for `{line}`"));
         let access = if command.is_write { Access::Write } else { Access::Browse };
-        let replica = &self.awake(cell)?.replica;
+        let replica = &self.awake(cell).filter(|_| !self.is_held_up(cell))?.replica;
         let executed = replica.execute(&command.keys(&arguments), access, self.cells[cell].now(self.now), |keys, _| {
             (command.run(&arguments, keys), keys[0].hybrid_time_ms())
         });

@@ -101,6 +101,12 @@ impl World {
         if paused_until > self.now {
             return self.run_at(cell, task, paused_until);
         }
+        if let Some(free_at) = self.held_until(cell, task) {
+            return self.run_at(cell, task, free_at);
+        }
+        if self.try_holding_up(cell, task) {
+            return;
+        }
         if let Err(free_at) = self.start_task(cell) {
             probe!("sim: a task waits for its processor");
             return self.run_at(cell, task, free_at);

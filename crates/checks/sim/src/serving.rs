@@ -36,6 +36,8 @@ pub struct Surroundings {
     awaiting_voters: Arc<Mutex<Option<Vec<Waker>>>>,
     /// How much time passes in a turn with each look at the clock, and what the last look gave.
     pub turn_clock: Mutex<(Duration, Duration)>,
+    /// No look gives less. It tells a turn that was held up how late it is.
+    pub(crate) present: Mutex<Duration>,
     /// With these, a turn takes as long as its work instead.
     pub(crate) processors: Mutex<Option<Processors>>,
 }
@@ -56,6 +58,7 @@ impl Surroundings {
             proposed: Mutex::default(),
             awaiting_voters: Arc::default(),
             turn_clock: Mutex::default(),
+            present: Mutex::default(),
             processors: Mutex::default(),
         })
     }
@@ -123,6 +126,7 @@ impl Host for Surroundings {
     }
 
     fn uptime(&self, turn: Now) -> Duration {
+        let turn = Now { uptime: turn.uptime.max(*self.present.lock()), ..turn };
         if let Some(processors) = *self.processors.lock() {
             return turn.uptime + processors.time_of_chores();
         }
@@ -318,6 +322,9 @@ impl World {
     }
 
     pub(crate) fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
+        if matches!(Direction::of(message), Ok(Direction::Asks(_))) && self.keep_asks(cell, peer, message) {
+            return;
+        }
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         // Where streams run apart there are several threads, and one may find the router locked or keep a beat.
         let is_left =

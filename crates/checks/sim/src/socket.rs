@@ -11,7 +11,7 @@ use crate::driver::Task;
 use crate::world::World;
 
 pub(crate) struct Socket {
-    connection: Connection,
+    pub connection: Connection,
     /// What the cell has yet to read, and the start of a reply.
     unread: Vec<u8>,
     received: Vec<u8>,
@@ -21,13 +21,17 @@ pub(crate) struct Socket {
 
 /// Names a socket. It ends with its cell's run.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct SocketId {
-    pub cell: usize,
+pub struct SocketId {
+    pub(crate) cell: usize,
     run: u64,
     index: usize,
 }
 
 impl Socket {
+    pub fn take_input(&mut self) -> Vec<u8> {
+        if self.connection.wants_input() { std::mem::take(&mut self.unread) } else { Vec::new() }
+    }
+
     pub fn awaits_sync(&self) -> bool {
         self.connection.awaited_lsn().is_some()
     }
@@ -35,11 +39,19 @@ impl Socket {
 
 impl World {
     /// Connects to a cell that runs.
-    pub(crate) fn open_socket(&mut self, cell: usize) -> SocketId {
+    pub fn open_socket(&mut self, cell: usize) -> SocketId {
         let process = self.process(cell);
         let connection = Connection::new(process.service.clone(), String::new());
         process.sockets.push(Socket { connection, unread: Vec::new(), received: Vec::new(), replies: VecDeque::new() });
         SocketId { cell, run: process.run, index: process.sockets.len() - 1 }
+    }
+
+    /// The same through its cluster port.
+    pub fn open_cluster_socket(&mut self, cell: usize) -> SocketId {
+        let (id, process) = (self.open_socket(cell), self.process(cell));
+        let connection = Connection::new(process.service.clone(), String::new());
+        process.sockets[id.index].connection = connection.through(Entrance::Cluster(([127, 0, 0, 1], 1).into()));
+        id
     }
 
     /// Has a cluster client come and go at each core cell that is awake.
@@ -63,7 +75,8 @@ impl World {
         self.socket(id).is_some_and(|socket| !socket.connection.is_finished())
     }
 
-    pub(crate) fn write_to(&mut self, id: SocketId, words: &[&str]) {
+    /// Sends a command.
+    pub fn write_to(&mut self, id: SocketId, words: &[&str]) {
         if let Some(socket) = self.socket(id) {
             write_request(words, &mut socket.unread);
             self.run_soon(id.cell, Task::Socket(id.index));
@@ -71,17 +84,17 @@ impl World {
     }
 
     /// The next reply, and when it came.
-    pub(crate) fn read_from(&mut self, id: SocketId) -> Option<(Duration, Reply)> {
+    pub fn read_from(&mut self, id: SocketId) -> Option<(Duration, Reply)> {
         self.socket(id)?.replies.pop_front()
     }
 
     pub(crate) fn poll_socket(&mut self, cell: usize, index: usize) {
         let (time, now, process) = (self.now, self.clock(cell), self.process(cell));
-        let Socket { connection, unread, received, replies } = &mut process.sockets[index];
-        if connection.is_finished() {
+        if process.sockets[index].connection.is_finished() {
             return;
         }
-        let input = if connection.wants_input() { std::mem::take(unread) } else { Vec::new() };
+        let input = process.sockets[index].take_input();
+        let Socket { connection, unread, received, replies } = &mut process.sockets[index];
         connection.note_socket(!unread.is_empty(), now);
         let again = connection.poll(&input, &process.surroundings.waker(Task::Socket(index)), now);
         let output = connection.output();

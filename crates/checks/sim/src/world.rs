@@ -68,6 +68,7 @@ pub struct World {
     pub(crate) ticks: crate::sent::Ticks,
     /// When each key was last added to, unless something was removed from it later. Only watched runs note it.
     pub(crate) last_saved_writes: BTreeMap<usize, Duration>,
+    pub(crate) holdup: Option<crate::holdup::Holdup>,
     /// Whether faults have ended.
     pub(crate) is_healed: bool,
     /// By time, rank within a tick, and order of scheduling.
@@ -101,6 +102,7 @@ impl World {
             clients: Clients::default(),
             ticks: Default::default(),
             last_saved_writes: BTreeMap::new(),
+            holdup: None,
             is_healed: false,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -132,6 +134,7 @@ impl World {
             let ((due, ..), event) = next.remove_entry();
             assert!(self.scheduled < scheduled_max, "the cells are stuck in a loop, at {event:?}");
             self.now = self.now.max(due);
+            self.follow_holdup();
             match event {
                 Event::Task { cell, run, task } => self.run_task(cell, run, task, due),
                 Event::Network(event) => self.handle_network(event),
@@ -139,6 +142,7 @@ impl World {
             }
         }
         self.now = end;
+        self.follow_holdup();
     }
 
     /// Returns the time at which it will happen. Within a tick, messages arrive before tasks run.

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use cellmesh_crdt::planted::{self, Bug, Chore};
+use cellmesh_crdt::planted::{self, Bug, Chore, Spot};
 use cellmesh_crdt::{Dot, Key, Now, Position};
 use itertools::Itertools;
 use smallvec::SmallVec;
@@ -79,6 +79,7 @@ impl Replica {
             [key] => self.execute_on_one(key, (access, &allowance), now, command),
             _ => self.execute_on_many(keys, (access, &allowance), now, command),
         };
+        planted::pass(Spot::Unlocked);
         if outcome.is_err() {
             let unready = allowance.take_unready();
             drop(allowance);
@@ -119,7 +120,7 @@ impl Replica {
             allowance.loan.grow_to_read(entry.unread_bytes()).inspect_err(|_| ledger.account(entry))?;
         }
         entry.complete(&self.cache.backing).map_err(|error| self.health.read_failed(error))?;
-        let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, now)];
+        let mut open = [OpenKey::new((self, allowance), entry, served, ledger.epoch, (now, self.draw_time_ms(now)))];
         let (notes, value, _) =
             self.run(allowance, self.cache.lock_none(), now, |notes| command(&mut [&mut open[0]], notes));
         let outcome = self.finish(&mut open, notes, (value, allowance));
@@ -159,9 +160,10 @@ impl Replica {
         });
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
+        let time_ms = self.draw_time_ms(now);
 
         let open = entries.iter_mut().zip(served).map(|((entry, residence), served)| {
-            let mut key = OpenKey::new((self, allowance), entry, served, epoch, now);
+            let mut key = OpenKey::new((self, allowance), entry, served, epoch, (now, time_ms));
             key.residence = *residence;
             key
         });

@@ -37,7 +37,7 @@ impl Glimpsed {
             &mut self.entry,
             Served { closings: self.served.closings.clone(), ..self.served },
             self.epoch,
-            now,
+            (now, at.0.draw_time_ms(now)),
         );
         key.swap_undo(&mut self.undo);
         key

@@ -141,7 +141,8 @@ impl Replica {
         let read = entry.take_head(&cache.backing, head).and_then(|()| entry.complete_for(&cache.backing, needs));
         read.map_err(|error| self.health.read_failed(error))?;
         let allowance = Allowance::new(self, usize::MAX);
-        let mut open = OpenKey::new((self, &allowance), &mut entry, served, shard.ledger.epoch, now);
+        let mut open =
+            OpenKey::new((self, &allowance), &mut entry, served, shard.ledger.epoch, (now, self.draw_time_ms(now)));
         let value = allowance.run(|| look(&mut open))?;
         assert!(!open.is_changed(), "a look has changed its key");
         self.health.check_readable()?;

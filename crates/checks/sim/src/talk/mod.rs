@@ -1,6 +1,7 @@
 //! A script's second play, which checks the session guarantees. Its faults and changes of the map stay, and clients talk
 //! through them in pipelines, mostly at cells that must forward. In place of its writes, [`turns`] take homes away.
 
+mod held;
 mod reach;
 mod record;
 mod turns;
@@ -78,6 +79,9 @@ pub fn play(script: &Script, traces: bool) -> u64 {
         talk.take(*step, script.seed);
     }
     talk.end();
+    if cellmesh_crdt::planted::ENABLED {
+        held::play(&mut talk.world, script);
+    }
     talk.world.fingerprint.digest()
 }
 

@@ -91,6 +91,13 @@ fn each_planted_bug_of_turning_is_caught_by_the_check_that_it_breaks() {
     assert_caught(Bug::ForgottenOwnWrite, &["a session misses its own"]);
 }
 
+#[test]
+fn a_write_that_is_held_up_and_undoes_a_later_one_is_caught() {
+    for bug in [Bug::LateTime, Bug::EarlyProbe, Bug::OutlastedLease] {
+        assert_caught(bug, &["a write that was held up undoes"]);
+    }
+}
+
 /// See `journal/bugs/seeds-10-a-backup-brings-back-an-uncertain-write.md`.
 #[test]
 fn an_uncertain_write_stays_removed_though_its_home_gets_a_new_disk_and_then_a_backup_of_the_old() {

@@ -237,7 +237,7 @@ impl<W: Work> LinkForwarder<W> {
             flight,
             may_wait: request.may_wait,
             expects_writable: !self.health.is_unwritable && self.facts.id != OWN_LINK && !request.is_question(),
-            is_led: request.is_led && self.facts.id != OWN_LINK && !request.is_question(),
+            is_led: request.is_led && !request.is_question(),
             grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             patience_ms: u16::try_from(patience.as_millis()).unwrap_or(u16::MAX),
             is_free: request.course == Course::StaysHere,

@@ -355,7 +355,7 @@ impl<W: Work> Inbox<W> {
 
     /// The uptime at which the first of the held requests is spoiled.
     pub fn spoils_at(&self) -> Option<Duration> {
-        self.held.iter().map(|asked| self.time_to_spoil(asked)).min()
+        self.held.iter().filter(|it| matches!(it.ask, Ask::Run(_))).map(|asked| self.time_to_spoil(asked)).min()
     }
 
     #[inline]

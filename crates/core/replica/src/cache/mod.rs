@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use cellmesh_crdt::planted::{self, Spot};
 use cellmesh_crdt::{Blob, Position, probe};
 use crossbeam_utils::CachePadded;
 use itertools::Itertools;
@@ -219,7 +220,7 @@ impl Cache {
 
     fn lock_at(&self, index: usize, tries: usize) -> LockedShard<'_> {
         let shard = &self.shards[index];
-        let shard = spin_for(shard, tries).unwrap_or_else(|| shard.lock());
+        let shard = spin_for(shard, tries).unwrap_or_else(|| lock_shard(shard));
         LockedShard { shard, evict: EvictOnDrop { cache: self, added_bytes: 0, heavy: None } }
     }
 
@@ -301,11 +302,11 @@ impl Cache {
         while let Some(shard) = self.shards.get(held.len()) {
             match spin_for(shard, LOCK_TRIES) {
                 Some(guard) => held.push(guard),
-                None if restarts == LOCK_RESTARTS => held.push(shard.lock()),
+                None if restarts == LOCK_RESTARTS => held.push(lock_shard(shard)),
                 None => {
                     restarts += 1;
                     held.clear();
-                    drop(shard.lock());
+                    drop(lock_shard(shard));
                 }
             }
         }
@@ -314,11 +315,11 @@ impl Cache {
 
     /// The rows of the keys that changed in the epoch that was last ended.
     pub fn write_cut(&self) -> Batch {
-        let ended = self.shards[0].lock().ledger.epoch - 1;
+        let ended = lock_shard(&self.shards[0]).ledger.epoch - 1;
         let mut batch = self.bundles.batch_of(ended);
         for shard in &self.shards {
             let mut holds = (0..).map(|hold| hold * KEYS_PER_HOLD..(hold + 1) * KEYS_PER_HOLD);
-            let (rows, orders) = holds.find_map(|keys| shard.lock().write_cut(self, keys)).unwrap_or_default();
+            let (rows, orders) = holds.find_map(|keys| lock_shard(shard).write_cut(self, keys)).unwrap_or_default();
             batch.append(rows);
             orders.into_iter().for_each(|order| batch.append(order.rows(&self.backing)));
         }
@@ -331,7 +332,7 @@ impl Cache {
         let stored = self.stored_epoch.fetch_add(1, Ordering::Release) + 1;
         self.adjust_bytes(self.bundles.forget_stored(stored), 0);
         for shard in &self.shards {
-            shard.lock().cut_is_stored(self);
+            lock_shard(shard).cut_is_stored(self);
         }
         // Commands evict as they go. This is for when there are none.
         self.evict(self.shards.len() * HOLDS_PER_USE);
@@ -347,7 +348,7 @@ impl Cache {
     pub fn sift(&self, positions: &Positions) {
         for shard in &self.shards {
             // They are freed once the shard is unlocked.
-            let _evicted = shard.lock().sift(self, positions);
+            let _evicted = lock_shard(shard).sift(self, positions);
         }
     }
 
@@ -380,9 +381,16 @@ impl Cache {
     /// Every other key is current in its bundle or the store, when those are read after this call and in that order.
     pub fn for_each_unstored(&self, positions: &Positions, mut visit: impl FnMut(&Entry)) {
         for shard in &self.shards {
-            shard.lock().unstored(positions).for_each(&mut visit);
+            lock_shard(shard).unstored(positions).for_each(&mut visit);
         }
     }
+}
+
+fn lock_shard(shard: &Mutex<Shard>) -> MutexGuard<'_, Shard> {
+    if planted::ENABLED && shard.is_locked() {
+        planted::pass(Spot::Blocked);
+    }
+    shard.lock()
 }
 
 #[inline]

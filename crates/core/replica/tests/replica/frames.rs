@@ -50,6 +50,19 @@ fn hybrid_time_follows_a_near_clock_and_not_a_wild_one() {
 }
 
 #[test]
+fn a_command_keeps_its_time_whatever_the_cell_writes_or_merges_while_it_runs() {
+    let cell = Cell::new(1);
+    for keys in [&[&b"k"[..]][..], &[b"k", b"other"]] {
+        let before_ms = cell.write("k", |key| key.hybrid_time_ms()).value;
+        let held = cell.execute(keys, Access::Write, NOW, |keys, _| {
+            cell.pass_time(before_ms + 5000, NOW);
+            Vec::from_iter(keys.iter_mut().map(|key| key.hybrid_time_ms()))
+        });
+        assert_eq!(held.unwrap().value, vec![before_ms; keys.len()]);
+    }
+}
+
+#[test]
 fn a_round_reaches_commands_by_frames_and_survives_a_restart() {
     let (sender, mut receiver) = (Cell::new(1), Cell::new(2));
     sender.open_round(&RING, 3).unwrap();

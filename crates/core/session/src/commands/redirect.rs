@@ -317,6 +317,12 @@ impl Session {
         }
     }
 
+    /// The layout under which the commands at hand have passed.
+    #[inline]
+    pub fn passed_layout(&self) -> Option<&Arc<Layout>> {
+        self.pass.layout.as_ref()
+    }
+
     /// Ends a turn. A former leader has stopped once no session holds its layout.
     #[inline]
     pub fn return_pass(&mut self, is_busy: bool) {

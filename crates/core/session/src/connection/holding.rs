@@ -11,7 +11,7 @@ use cellmesh_replica::Lsn;
 use super::Session;
 use crate::forward::{Job, Outcome, Table};
 use crate::leaders::{Awaited, COPY_TIME, Decision, LOOK_GAP, Uncopied};
-use crate::work::Stop;
+use crate::work::{Stop, Term};
 
 #[derive(Default)]
 pub(crate) struct Holding {
@@ -107,7 +107,10 @@ impl Session {
     /// Runs a job on this cell's replica, and notes it if it is a write that changed nothing.
     #[inline]
     pub fn run_here(&mut self, job: &Job, now: Now) -> Result<(Outcome, Option<Box<Decision>>), Stop> {
-        let (executor, asker) = (self.service.executor.clone(), (self.id, self.protocol));
+        let (executor, layout) =
+            (self.service.executor.clone(), self.passed_layout().filter(|_| job.is_write).cloned());
+        let term = Term { starts_by: self.term(job.is_write).starts_by, leads: layout.as_deref(), stream: None };
+        let asker = (self.id, term, self.protocol);
         let mut used = job.positions.clone();
         let mut gate = |found: &[Blob]| {
             used.extend(found.iter().map(|key| Position::of(key)));

@@ -572,7 +572,8 @@ impl Session {
             self.deadline.note_write();
             self.task.iter_mut().for_each(|task| task.basis.is_write = true);
         }
-        let is_too_late = (job.is_write && (self.presence == Presence::HasGivenUp || self.is_too_late_to_write(now)))
+        let is_too_late = (job.is_write && self.presence == Presence::HasGivenUp)
+            || self.has_outlasted_its_term(&job, now)
             || (is_remote && self.deadline.has_left_links(now.uptime));
         let mut diverts = false;
         match &job.goal {
@@ -599,6 +600,9 @@ impl Session {
                         Ok(()) => self.route(ticket, job, now),
                         Err(failure) => self.deliver(ticket, Outcome::Failed(failure)),
                     };
+                }
+                Err(_) if self.has_outlasted_its_term(&job, now) => {
+                    return self.deliver(ticket, Outcome::Failed(Failure::Behind));
                 }
                 Err(_) => diverts = true,
             },

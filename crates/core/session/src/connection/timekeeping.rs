@@ -1,5 +1,6 @@
 //! What a session does when its [`Deadline`](super::deadline::Deadline) rings, or its client hangs up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Now, probe};
@@ -10,7 +11,8 @@ use super::libraries::Library;
 use super::passing::Passable;
 use super::task::Task;
 use super::unsaved::StandIns;
-use crate::forward::Letter;
+use crate::forward::{Job, Letter};
+use crate::work::Term;
 
 /// What a client's socket says of the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +79,22 @@ impl Session {
     pub fn is_too_late_to_write(&self, now: Now) -> bool {
         self.resends_at().is_some_and(|at| self.service.executor.host.uptime(now) >= at)
             || self.deadline.is_over(now.uptime)
+    }
+
+    /// For how long the command at hand may run here.
+    #[inline]
+    pub(super) fn term(&self, is_write: bool) -> Term<'_> {
+        match is_write {
+            true => Term { starts_by: self.resends_at(), leads: self.passed_layout().map(Arc::as_ref), stream: None },
+            false => Term::default(),
+        }
+    }
+
+    /// Whether a job is a write that must neither start nor be left to the router any more.
+    pub(super) fn has_outlasted_its_term(&self, job: &Job, now: Now) -> bool {
+        job.is_write
+            && (self.is_too_late_to_write(now)
+                || !self.term(true).still_leads(job.positions.iter().copied(), &self.service.executor, now))
     }
 
     /// Whether a read must not run, since its pipeline has a write and is about to be sent again as a whole.

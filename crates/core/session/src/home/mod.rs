@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::planted::{self, Chore};
+use cellmesh_crdt::planted::{self, Bug, Chore};
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Spans, Tier};
 use cellmesh_forward::{Answer, Ask, Asked, Batch, Batches, Failure, Inbox, Outbox, Run, SessionId, Sight, WireError};
 use cellmesh_map::{Change, Stretch};
@@ -37,7 +37,7 @@ use crate::access::User;
 use crate::commands::changes::has_kept_replicas;
 use crate::commands::{Builtin, MapCommand, acl, far_homes, propose, voters};
 use crate::leaders::{Unconfirmed, handover, relay};
-use crate::work::{Caller, Executor, Ran, Stop, Work, is_short};
+use crate::work::{Caller, Executor, Ran, Stop, Stream, Term, Work, is_short};
 use crate::{Pending, Service};
 
 /// Changes to the map, and questions that are passed on, that one link may have waiting.
@@ -69,6 +69,9 @@ pub struct Home {
     is_own: bool,
     inbox: Inbox<Work>,
     outbox: Outbox,
+    stream: Arc<Stream>,
+    /// When the first asks came.
+    linked_at: Option<Duration>,
     preload: Preload,
     logins: Logins,
     stock: Fetches,
@@ -101,6 +104,8 @@ impl Home {
         Self {
             inbox: Inbox::new(service.config.forward.wait_max),
             outbox: Outbox::new(service.config.forward.disk_wait),
+            stream: service.executor.running.open_stream(&peer),
+            linked_at: None,
             anonymous: None,
             peer_hash: xxh3_64(peer.as_str().as_bytes()),
             service,
@@ -127,6 +132,7 @@ impl Home {
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`, with the time at which the link brought it. After an
     /// error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
+        self.linked_at.get_or_insert(now.uptime);
         self.inbox.handle_asks(message, now.uptime)?;
         self.inbox.take_time_to_pass().inspect(|time_ms| self.service.executor.replica.pass_time(*time_ms, now));
         Ok(())
@@ -284,6 +290,7 @@ impl Home {
     fn take(&mut self, asked: Asked<Work>, batches: &mut Batches, waker: &Waker, now: Now) {
         let run = match &asked.ask {
             Ask::Run(run) => run,
+            Ask::Probe(_, stretch) if !self.has_settled(*stretch, now) => return self.hold(asked, Awaited::Moment),
             Ask::Probe(number, stretch) => return self.probe(*number, *stretch, &mut batches.saved),
             Ask::Login(..) => return,
         };
@@ -313,7 +320,11 @@ impl Home {
         }
         let result = match readiness {
             Readiness::Ready(_) if self.turns_away(&run.work) => Err(Stop::NotServed),
-            Readiness::Ready(keys) => self.run((&asked, run), keys, batches, (reader, waker), now),
+            Readiness::Ready(keys) => {
+                let result = self.run((&asked, run), keys, batches, (reader, waker), now);
+                asked.starts_by.inspect(|_| self.stream.end());
+                result
+            }
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked, Awaited::Nothing),
@@ -395,6 +406,13 @@ impl Home {
         self.inbox.hold(asked, &positions);
     }
 
+    /// Whether no write that the peer has given up is still running in a stretch. A probe's answer would lack it, and end its doubt.
+    fn has_settled(&self, stretch: Stretch, now: Now) -> bool {
+        let (executor, linked_at) = (&self.service.executor, self.linked_at.unwrap_or_default());
+        executor.running.has_settled(&self.peer, stretch, linked_at, executor.host.uptime(now))
+            || planted::on(Bug::EarlyProbe)
+    }
+
     fn probe(&self, number: u64, stretch: Stretch, batch: &mut Batch) {
         let (executor, span) = (&self.service.executor, stretch.span());
         // Requests may be waiting until another replica has what this one does.
@@ -430,19 +448,26 @@ impl Home {
         let is_trusted = self.is_own || (is_from_core && (signed_in.is_none() || is_among_leaders(&run.work)));
         let user = signed_in.or(self.anonymous.as_deref());
         let waited = now.uptime.saturating_sub(asked.arrived_at);
+        let layout = (self.is_own && run.is_led && starts_by.is_some()).then(|| executor.leaders.layout.load_full());
+        let term = Term { starts_by, leads: layout.as_deref(), stream: Some((&self.stream, asked.arrived_at)) };
+        if layout.is_some() && !term.still_leads(readiness::positions(&run.work).into_iter(), executor, now) {
+            executor.leaders.await_lease();
+            return Err(Stop::Busy);
+        }
         let caller = Caller {
             cell: &self.peer,
             is_trusted,
             user,
             writer: reader,
-            starts_by,
+            term,
             waited,
             awaits_stock: false,
             judged_stock: None,
         };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-        let session = (run.session, run.is_led);
-        if run.is_led {
+        // A connection of this cell holds its replies itself.
+        let session @ (_, is_withheld) = (run.session, run.is_led && !self.is_own);
+        if is_withheld {
             self.withheld.note_request(run.work.has_program(), executor);
         }
         let led = match &run.work {

@@ -47,6 +47,7 @@ pub(super) fn check(
     now: Now,
 ) -> Readiness {
     if run.is_led
+        && *peer != executor.cell
         && executor.missing.has_any()
         && let Some(readiness) = check_missing(&run.work, found, executor)
     {

@@ -84,7 +84,7 @@ impl Net {
         };
         let try_once = || {
             self.wait_for_shut_keys(cell);
-            self.cells[cell].ahead.execute_plain(&[&key], Access::Write, self.clock(cell), |keys| command(keys[0]))
+            self.cells[cell].ahead.execute_plain(&[&key], Access::Write, self.clock(cell), |keys, _| command(keys[0]))
         };
         // A write merges its key if that was fetched, and then waits for all of it.
         let done = try_once().or_else(|_| try_once());
