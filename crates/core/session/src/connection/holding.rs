@@ -1,6 +1,7 @@
 //! On the cluster port, holds replies back until a second home has the writes that they show, or knows that it lacks them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use cellmesh_replica::Lsn;
 use super::Session;
 use crate::forward::{Job, Outcome, Table};
 use crate::leaders::{Awaited, COPY_TIME, Decision, LOOK_GAP, Uncopied};
-use crate::work::{Stop, Term};
+use crate::work::{Executor, Stop, Term};
 
 #[derive(Default)]
 pub(crate) struct Holding {
@@ -29,8 +30,13 @@ struct Hold {
     first_byte: u64,
     writes: Vec<Uncopied>,
     is_late_at: Duration,
-    /// Homes that have taken no notice for a request's whole wait count as dark.
-    ends_at: Duration,
+    /// The wait of its requests.
+    wait: Range<Duration>,
+}
+
+/// Homes that have taken no notice for a request's whole wait count as dark. A wait in which this cell was paused says nothing of them.
+fn may_answer_alone(wait: &Range<Duration>, executor: &Executor, now: Now) -> bool {
+    !executor.leaders.silence.lock().has_paused_since(wait.start, executor.host.uptime(now))
 }
 
 impl Holding {
@@ -51,9 +57,9 @@ impl Holding {
         self.holds.front().map_or(u64::MAX, |hold| hold.first_byte)
     }
 
-    /// Lets every reply go.
-    pub(super) fn give_up(&mut self) {
-        self.holds.clear();
+    /// Lets the replies go whose wait has counted.
+    pub(super) fn give_up(&mut self, executor: &Executor, now: Now) {
+        self.holds.retain(|hold| !may_answer_alone(&hold.wait, executor, now));
     }
 }
 
@@ -155,14 +161,15 @@ impl Session {
     /// Ends a turn: holds its replies, and lets those go that need wait no longer.
     pub(super) fn hold_replies(&mut self, waker: &Waker, now: Now) {
         let (executor, is_settled) = (&self.service.executor, self.is_settled() && !self.has_task());
+        let passed = self.passed_layout().cloned();
         let Holding { positions, has_script, made_bytes, holds } = &mut self.holding;
         let first_byte = std::mem::replace(made_bytes, self.replies.made_bytes());
         if first_byte < *made_bytes {
-            let shown = |at: &Position| executor.shown_at(*at, *has_script);
+            let shown = |at: &Position| executor.shown_at(*at, *has_script, passed.as_deref());
             let writes = Vec::from_iter(positions.iter().filter_map(shown));
-            let ends_at = self.waited_since + self.deadline.wait_max;
-            let is_late_at = now.uptime + COPY_TIME.min(ends_at.saturating_sub(now.uptime) / 2);
-            holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, is_late_at, ends_at }));
+            let wait = self.waited_since..self.waited_since + self.deadline.wait_max;
+            let is_late_at = now.uptime + COPY_TIME.min(wait.end.saturating_sub(now.uptime) / 2);
+            holds.extend((!writes.is_empty()).then_some(Hold { first_byte, writes, is_late_at, wait }));
         }
         // Commands that are still unanswered are among the last.
         let kept_count = if is_settled { 0 } else { 2 * self.service.config.awaited_replies_max };
@@ -170,10 +177,11 @@ impl Session {
         *has_script &= !is_settled;
         // Copies come in order, so one that is on time holds up the rest. Notices leave together.
         let mut wake_at = None;
-        'holds: for Hold { writes, is_late_at, ends_at, .. } in holds.iter_mut() {
+        'holds: for Hold { writes, is_late_at, wait, .. } in holds.iter_mut() {
             for index in (0..writes.len()).rev() {
-                let awaited = executor.awaited_for(&mut writes[index], *is_late_at, waker, now.uptime);
-                let Some(awaited) = awaited.filter(|_| now.uptime < *ends_at) else {
+                let awaited = executor.awaited_for(&mut writes[index], *is_late_at, waker, now);
+                let Some(awaited) = awaited.filter(|_| now.uptime < wait.end || !may_answer_alone(wait, executor, now))
+                else {
                     writes.swap_remove(index);
                     continue;
                 };

@@ -344,8 +344,8 @@ impl Session {
             }
         }
         if self.is_on_cluster_port() {
-            self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
             self.hold_replies(waker, now);
+            self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
         }
         self.collect_messages(waker);
         if self.has_missed_table() {

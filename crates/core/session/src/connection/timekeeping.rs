@@ -168,7 +168,7 @@ impl Session {
             }
             Some(Alarm::GiveUp) => {
                 probe!("session: a connection answers for what has not come");
-                self.holding.give_up();
+                self.holding.give_up(&self.service.executor, now);
                 self.give_up_jobs();
                 self.replies.refuse_unsaved(self.service.executor.replica.synced(), StandIns::STALLED, self.protocol);
             }

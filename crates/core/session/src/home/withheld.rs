@@ -37,7 +37,7 @@ impl Withheld {
                 .map(|(at, _)| at)
                 .sorted()
                 .dedup()
-                .filter_map(|at| executor.shown_at(*at, is_of_tag));
+                .filter_map(|at| executor.shown_at(*at, is_of_tag, None));
             self.messages.push_back((writes.collect(), now.uptime + COPY_TIME));
         }
         self.has_program &= !is_settled;

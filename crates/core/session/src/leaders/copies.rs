@@ -2,18 +2,20 @@
 //!
 //! A reply to a cluster client that shows one is held until it is, so that the next leader has it if this one dies. Nearly all get there
 //! in [carbons](super::carbons). For the others sync is hurried, and while that is late a home is given [notice](super::notices) instead.
+//!
+//! A takeover asks the homes once. So that is enough only while the lease holds. After that, every home must have the write or know of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Dot, Position, Vector, overlap};
+use cellmesh_crdt::{Border, CellId, Dot, Now, Position, Vector, overlap, probe};
 use cellmesh_map::{Range, Stretch};
 use cellmesh_replica::Serial;
 use parking_lot::Mutex;
 
-use super::Answers;
+use super::{Answers, Layout};
 use crate::work::Executor;
 
 /// If no home has a write by then, they are given notice of it.
@@ -27,6 +29,8 @@ pub(crate) struct Uncopied {
     serial: Serial,
     /// Whether the reply may show any key of its hash tag.
     is_of_tag: bool,
+    /// No other cell has taken over before this uptime.
+    led_until: Duration,
     /// The homes that are being told of it.
     notice: Option<(BTreeSet<CellId>, Arc<Answers>)>,
 }
@@ -110,72 +114,104 @@ fn hash_slot_of(position: Position) -> Stretch {
 impl Executor {
     /// What a reply about this key may show.
     #[inline]
-    pub fn shown_at(&self, position: Position, is_of_tag: bool) -> Option<Uncopied> {
-        self.replica.last_write_near(position).map(|serial| Uncopied { position, serial, is_of_tag, notice: None })
+    pub fn shown_at(&self, position: Position, is_of_tag: bool, passed: Option<&Layout>) -> Option<Uncopied> {
+        let serial = self.replica.last_write_near(position)?;
+        let led_until = passed.and_then(|layout| layout.led_until(position, &self.cell)).unwrap_or_default();
+        Some(Uncopied { position, serial, is_of_tag, led_until, notice: None })
     }
 
-    /// What a reply that shows the write waits for, unless a second home has it or knows of it, or all are dark. From `late_at`
-    /// on, it and all that follow it in its range are given notice of, until it has been confirmed.
-    pub fn awaited_for(
+    /// What a reply that shows the write waits for, unless any later leader has it or knows of it, or all homes are dark.
+    pub fn awaited_for(&self, write: &mut Uncopied, late_at: Duration, waker: &Waker, now: Now) -> Option<Awaited> {
+        let is_whole_slot = match self.poll_second_home(write, late_at, waker, now.uptime) {
+            Ok(is_whole_slot) => is_whole_slot,
+            Err(awaited) => return Some(awaited),
+        };
+        // The clock is read after the copy has been seen.
+        let (uptime, led_until) =
+            (self.host.uptime(now), || self.leaders.layout.load().led_until(write.position, &self.cell));
+        if uptime >= write.led_until && led_until().is_none_or(|until| uptime >= until) {
+            return self.awaited_without_lease(write, waker);
+        }
+        if is_whole_slot {
+            self.replica.forget_last_write(write.position, write.serial);
+        }
+        None
+    }
+
+    /// Succeeds once a second home has the write or knows of it, or all are dark, and says whether its whole hash slot is copied.
+    /// From `late_at` on, it and all that follow it in its range are given notice of, until it has been confirmed.
+    fn poll_second_home(
         &self,
         write: &mut Uncopied,
         late_at: Duration,
         waker: &Waker,
         now: Duration,
-    ) -> Option<Awaited> {
+    ) -> Result<bool, Awaited> {
         let (Uncopied { position, serial, .. }, mut progress) = (&*write, self.leaders.copies.progress.lock());
         match progress.awaited((*position..=*position).into(), *serial) {
-            None => {
-                if progress.awaited(hash_slot_of(*position), *serial).is_none() {
-                    self.replica.forget_last_write(*position, *serial);
-                }
-                None
-            }
+            None => Ok(progress.awaited(hash_slot_of(*position), *serial).is_none()),
             Some(Awaited::Carbon) if now < late_at && write.notice.is_none() => {
                 // A log that has stopped wakes none.
                 if progress.waiters.len() == progress.waiters.capacity() {
                     progress.waiters.retain(|it| now < it.late_at);
                 }
                 progress.waiters.push(Waiter { position: *position, serial: *serial, waker: waker.clone(), late_at });
-                Some(Awaited::Carbon)
+                Err(Awaited::Carbon)
             }
             Some(_) => {
                 drop(progress);
                 self.replica.wake_when_confirmed(waker);
-                self.awaited_without_carbon(write, now >= late_at)
+                self.poll_without_carbon(write, now >= late_at)
             }
         }
     }
 
-    fn awaited_without_carbon(&self, write: &mut Uncopied, is_late: bool) -> Option<Awaited> {
+    fn poll_without_carbon(&self, write: &mut Uncopied, is_late: bool) -> Result<bool, Awaited> {
         let view = self.view.load();
-        let range = view.map.as_ref()?.range_at(write.position);
+        let Some(range) = view.map.as_ref().map(|map| map.range_at(write.position)) else { return Ok(false) };
         let homes = BTreeSet::from_iter(range.active_homes().filter(|home| view.linked.contains(*home)).cloned());
         if homes.is_empty() {
             // Its lease outlasts links that were reset, and the others may be about to go on without it.
             let is_sought = |home: &CellId| *home != self.cell && !self.leaders.is_dark(home);
-            return range.active_homes().any(is_sought).then_some(Awaited::Link);
+            return if range.active_homes().any(is_sought) { Err(Awaited::Link) } else { Ok(false) };
         }
         let place = (write.position, self.replica.dot_of(write.serial));
         if self.is_confirmed(place, range, &homes) {
-            if range.stretch.encloses(hash_slot_of(write.position)) {
-                self.replica.forget_last_write(write.position, write.serial);
-            }
-            return None;
+            return Ok(range.stretch.encloses(hash_slot_of(write.position)));
         }
         match write.notice.as_ref().map(|(told, answers)| answers.have_reached(told)) {
-            Some(Some(true)) => return None,
-            Some(None) => return Some(Awaited::Notice),
+            Some(Some(true)) => return Ok(false),
+            Some(None) => return Err(Awaited::Notice),
             // Their links may have been replaced.
             Some(Some(false)) => {}
             None if self.is_behind(range, &homes) => {}
             None if is_late => _ = self.leaders.copies.late.lock().insert(range.stretch.start, place),
             None => {
                 homes.iter().for_each(|home| self.host.hurry_to(home));
-                return Some(Awaited::Sync);
+                return Err(Awaited::Sync);
             }
         }
-        Some(self.await_notice(write, place.1, range, homes))
+        Err(self.await_notice(write, place.1, range, homes))
+    }
+
+    /// Any home may lead by now, and have asked the others before the write reached one.
+    #[cold]
+    fn awaited_without_lease(&self, write: &mut Uncopied, waker: &Waker) -> Option<Awaited> {
+        probe!("session: a held reply has outlasted its leader's lease");
+        let view = self.view.load();
+        let (range, last) = (view.map.as_ref()?.range_at(write.position), self.replica.dot_of(write.serial));
+        self.replica.wake_when_confirmed(waker);
+        let others = range.active_homes().filter(|home| **home != self.cell && !self.leaders.is_dark(home));
+        let lacks_it = |home: &CellId| !self.is_confirmed((write.position, last), range, &[home.clone()].into());
+        let homes = BTreeSet::from_iter(others.filter(|home| lacks_it(home)).cloned());
+        let notice = write.notice.as_ref().filter(|(told, _)| told.is_superset(&homes));
+        match notice.map(|(_, answers)| answers.have_reached_all(homes.iter())) {
+            _ if homes.is_empty() => None,
+            Some(Some(true)) => None,
+            Some(None) => Some(Awaited::Notice),
+            _ if !homes.iter().all(|home| view.linked.contains(home)) => Some(Awaited::Link),
+            _ => Some(self.await_notice(write, last, range, homes)),
+        }
     }
 
     /// What the answer to a request that this `leader` has forwarded waits for. No takeover follows this cell's death, which would

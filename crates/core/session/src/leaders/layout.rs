@@ -140,6 +140,13 @@ impl Layout {
         self.leads.get(self.index_of(position.hash_slot()))
     }
 
+    /// The uptime until which this cell's lease for a position holds, if it leads that.
+    #[inline]
+    pub fn led_until(&self, position: Position, own: &CellId) -> Option<Duration> {
+        let lead = self.lead_at(position).filter(|lead| lead.leader.cell == *own)?;
+        Some(Duration::from_millis(lead.confirmed_until_ms()))
+    }
+
     pub fn leader_at(&self, position: Position) -> Option<&CellId> {
         self.lead_at(position).map(|lead| &lead.leader.cell)
     }

@@ -32,6 +32,8 @@ pub(crate) struct Silence {
     counted_at: Option<Duration>,
     /// When the last pause ended. All that this cell knew of the others, or reads of them just then, is old news.
     resumed_at: Option<Duration>,
+    /// The uptime at which that was.
+    resumed_uptime: Duration,
     /// Since when each cell has been silent, if it is. One that is not listed has been since the start.
     since: BTreeMap<CellId, Option<Duration>>,
     round_trips: BTreeMap<CellId, Duration>,
@@ -79,10 +81,16 @@ impl Silence {
     pub(super) fn count(&mut self, now: Duration) -> Duration {
         match now.saturating_sub(self.counted_at.unwrap_or(now)) {
             gap if gap < LEASE => self.run_time += gap,
-            _ => self.resumed_at = Some(self.run_time),
+            _ => (self.resumed_at, self.resumed_uptime) = (Some(self.run_time), now),
         }
         self.counted_at = self.counted_at.max(Some(now));
         now + TICK
+    }
+
+    /// Whether this cell has stood still between these two uptimes, of which the second is the present.
+    pub fn has_paused_since(&mut self, since: Duration, now: Duration) -> bool {
+        self.count(now);
+        self.resumed_uptime > since
     }
 
     /// One that has stopped is dark at once. Its next run waits a whole timeout before it leads without this cell's word.

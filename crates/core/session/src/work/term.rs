@@ -67,8 +67,7 @@ impl Term<'_> {
     pub fn still_leads(&self, positions: impl Iterator<Item = Position>, executor: &Executor, now: Now) -> bool {
         self.leads.is_none_or(|layout| {
             let uptime = executor.host.uptime(now);
-            let mut leads = positions.filter_map(|at| layout.lead_at(at));
-            leads.all(|lead| lead.is_confirmed(uptime) || lead.leader.cell != executor.cell)
+            positions.filter_map(|at| layout.led_until(at, &executor.cell)).all(|until| uptime < until)
         })
     }
 }

@@ -1,0 +1,100 @@
+//! A leader is paused while it holds a reply. Whenever that reply leaves, the next leader shows its write.
+
+use std::time::Duration;
+
+use cellmesh_sim::TaskKind;
+use itertools::iproduct;
+
+use crate::leaders::{leader_among, others, run_at_cluster_port};
+use crate::world::{CORES, STEP, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn pass(world: &mut World, time: Duration) {
+    for _ in 0..time.as_millis() / 50 {
+        world.tell_fleets();
+        world.pass(SECOND / 20);
+    }
+}
+
+/// A cluster client's reply to a read, from whichever of these cells answers first.
+fn read_at(world: &mut World, cells: &[&str], read: &str) -> String {
+    let mut replies = cells.iter().cycle().take(300).map(|cell| run_at_cluster_port(world, cell, read));
+    replies.find(|it| !it.starts_with('-')).expect("no cell answers")
+}
+
+#[test]
+fn the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on() {
+    let writes = [
+        ["SET {t}k new", "OK", "GET {t}k", "new"],
+        ["INCR {t}k", "1", "GET {t}k", "1"],
+        ["MULTI; SADD {t}k m; EXEC", "OK; QUEUED; [1]", "SMEMBERS {t}k", "[m]"],
+    ];
+    // The first pause ends before the links do.
+    for ([write, reply, read, shown], pause_s, is_sync_late) in iproduct!(writes, [4, 12], [false, true]) {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "{t}k");
+        pass(&mut world, SECOND);
+        let client = world.connect_to_cluster_port(old);
+        // The write is saved, and nothing of it leaves.
+        [TaskKind::Send, TaskKind::Route].into_iter().for_each(|kind| world.hold(old, kind, true));
+        world.send(client, write);
+        world.pass(STEP * 4);
+        world.pause(old, SECOND * pause_s);
+        world.hold(old, TaskKind::Route, false);
+        world.hold(old, TaskKind::Send, is_sync_late);
+        others(old).into_iter().for_each(|other| world.close_end(other, old));
+        pass(&mut world, SECOND);
+        let new = leader_among(&mut world, &others(old), "{t}k");
+        assert!(world.is_paused(old));
+        assert_eq!(world.receive(client, write.split(';').count()), reply);
+        let at_once = run_at_cluster_port(&mut world, new, read);
+        assert!(at_once == shown || at_once.starts_with('-'), "{at_once} after {write}, {pause_s} s, {is_sync_late}");
+        world.hold(old, TaskKind::Send, false);
+        pass(&mut world, SECOND * 5);
+        assert_eq!(read_at(&mut world, &CORES, read), shown);
+    }
+}
+
+#[test]
+fn one_that_finds_itself_cut_off_answers_once_it_is_dark() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{t}k");
+    let client = world.connect_to_cluster_port(old);
+    world.cut(old, &others(old));
+    world.send(client, "SET {t}k new");
+    world.pass(STEP * 4);
+    world.pause(old, SECOND * 8);
+    world.pass(SECOND * 10);
+    assert_eq!(world.take(client), "");
+    assert_eq!(world.receive(client, 1), "OK");
+}
+
+/// A leader is killed that alone has a write, and the next sets and deletes its key. Returns what the key holds once the first is back.
+fn after_a_deletion_at_the_next_leader(is_from_cluster_client: bool) -> String {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{t}k");
+    let client = if is_from_cluster_client { world.connect_to_cluster_port(old) } else { world.connect(old) };
+    world.cut(old, &others(old));
+    world.send(client, "SET {t}k first");
+    world.pass(STEP * 4);
+    assert_eq!(world.take(client), if is_from_cluster_client { "" } else { "OK" });
+    world.crash(old);
+    let new = leader_among(&mut world, &others(old), "{t}k");
+    assert_eq!(run_at_cluster_port(&mut world, new, "SET {t}k first; DEL {t}k"), "OK; 1");
+    world.start_meshed(old);
+    world.run_at(new, "GET {t}k")
+}
+
+/// See `journal/bugs/open-record-6-a-deleted-key-comes-back-with-its-killed-leader.md`.
+#[test]
+#[should_panic(expected = "the key is back")]
+fn a_key_stays_deleted_though_a_killed_leader_alone_had_its_unanswered_write() {
+    assert_eq!(after_a_deletion_at_the_next_leader(true), "nil", "the key is back");
+}
+
+/// The leader's disk holds the same as in that case. So no fix may go by that alone.
+#[test]
+fn a_write_that_a_killed_leader_has_answered_outlives_a_deletion_that_never_saw_it() {
+    assert_eq!(after_a_deletion_at_the_next_leader(false), "first");
+}
