@@ -115,8 +115,12 @@ impl Bbr {
     }
 
     fn decide(&mut self, now: Instant, info: &TcpInfo) -> Option<Order> {
-        let period = Some(info.least_round_trip).filter(|time| *time >= ROUND_TRIP_MIN)? + PERIOD_SLACK;
-        if now - std::mem::replace(&mut self.full_at, now) >= period * REST_PERIODS {
+        // A link that began behind a long queue shows that it is short only once that has gone, and may be capped by then.
+        let (is_short, period) = (info.least_round_trip < ROUND_TRIP_MIN, info.least_round_trip + PERIOD_SLACK);
+        if is_short && !self.is_capped {
+            return None;
+        }
+        if is_short || now - std::mem::replace(&mut self.full_at, now) >= period * REST_PERIODS {
             *self = Self::new(now, info);
             return Some(Order { cap_bytes_per_second: None, restart: true });
         }
@@ -219,6 +223,19 @@ mod tests {
     fn a_link_that_reaches_its_cap_is_set_free() {
         // Headers and losses count against the cap of 112.
         assert_eq!(orders(600, &[(1, 100), (2, 100), (3, 105)])[1..], [(Some(112), false), (None, true)]);
+    }
+
+    #[test]
+    fn a_capped_link_that_turns_out_to_be_short_is_set_free() {
+        let start = Instant::now();
+        let mut bbr = Bbr::new(start, &TcpInfo::default());
+        let orders = [(1, 600), (2, 600), (3, 1), (4, 1)].map(|(second, round_trip_ms)| {
+            let (least_round_trip, delivered_bytes) = (Duration::from_millis(round_trip_ms), second * 10_000);
+            let smoothed_round_trip = least_round_trip + QUEUE_MIN;
+            let info = TcpInfo { least_round_trip, smoothed_round_trip, delivered_bytes, ..TcpInfo::default() };
+            bbr.decide(start + Duration::from_secs(second), &info).map(|order| order.cap_bytes_per_second)
+        });
+        assert_eq!(orders, [Some(None), Some(Some(11_200)), Some(None), None]);
     }
 
     #[test]
