@@ -394,7 +394,7 @@ async fn clients_that_wait_for_a_long_transaction_hold_up_no_others() -> Result<
 }
 
 #[tokio::test]
-async fn a_large_cells_syncing_gives_way_to_its_commands_links_and_log() -> Result<()> {
+async fn a_large_cells_chores_give_way_to_its_commands_links_and_log() -> Result<()> {
     let cluster = Cluster::start(ClusterPlan { serve_arguments: vec!["--threads=3".into()], ..plan(1, 0) }).await?;
     let process = cluster.process_id("core-1").context("it is not running")?;
     let niceness = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse::<i32>().ok();
@@ -408,6 +408,28 @@ async fn a_large_cells_syncing_gives_way_to_its_commands_links_and_log() -> Resu
         }
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_cell_merges_new_writes_at_the_priority_of_its_commands() -> Result<()> {
+    let cluster = Cluster::start(ClusterPlan { serve_arguments: vec!["--threads=3".into()], ..plan(2, 0) }).await?;
+    let process = cluster.process_id("core-2").context("it is not running")?;
+    let niceness = |stat: &str| stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse::<i32>().ok();
+    let own = niceness(&fs::read_to_string(format!("/proc/{process}/stat"))?).context("no niceness")?;
+    let mut rounds_seen = 0;
+    // Such a thread ends soon after its work, and a busy machine may keep the test from looking in time.
+    for round in 0..1000 {
+        run_all(&cluster, "core-1", (0..100).map(|index| command!["SET", index, noise(round + index, 1000)])).await?;
+        let threads = fs::read_dir(format!("/proc/{process}/task"))?.flatten();
+        let stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+        let syncing = Vec::from_iter(stats.filter(|stat| stat.contains("(sync)")));
+        ensure!(syncing.iter().all(|stat| niceness(stat) == Some(own)), "{syncing:?}");
+        rounds_seen += usize::from(!syncing.is_empty());
+        if rounds_seen == 20 {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("new writes have no thread of their own")
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -60,16 +60,6 @@ impl Replica {
         self.pressing.lock().clone()
     }
 
-    /// Sets what [`Self::take_lag`] gives.
-    pub fn set_lag(&self, writes: cellmesh_crdt::Knowledge) {
-        *self.lag.lock() = writes;
-    }
-
-    /// The writes that this cell lacks though another home has had them for 10 s, if that was worked out since the last call.
-    pub fn take_lag(&self) -> cellmesh_crdt::Knowledge {
-        std::mem::take(&mut self.lag.lock())
-    }
-
     /// Sets what [`Self::merge_fetched`] calls. Only reading ahead has the keys.
     pub fn merge_fetched_by(&self, merge: impl Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync + 'static) {
         assert!(self.health.fetched_merger.set(Box::new(merge)).is_ok(), "one overlay has a replica's fetched keys");

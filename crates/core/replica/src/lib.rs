@@ -109,6 +109,7 @@ pub use replica::Replica;
 pub use reserve::Space;
 pub use salvage::{mark_unreadable, salvage};
 pub use snapshot::{Listing, Snapshot, StoredUnit};
+pub use span_lock::SpanTurn;
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, SortedFiles, SortedWriter, Store, Table};
 pub use stow::Lot;
 pub use unsent::RemovalNames;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,7 +83,7 @@ pub struct Step {
     pub is_awaited: bool,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
-    /// Whether new writes between homes are next in it. Such polls should not queue with those of other backlogs.
+    /// Whether new writes are next in it. Such a poll should not yield.
     pub has_new_writes: bool,
     /// Whether the spans that both ends want may have changed.
     pub pending_changed: bool,
@@ -280,6 +281,17 @@ impl LinkSync {
     /// The records of history that the sending half has yet to read.
     pub fn feed(&self) -> &Feed {
         &self.feed
+    }
+
+    /// Sets what is called when the receiving half has waited for another link's merge, and must now be polled soon, since other
+    /// links wait for it in turn. Only a driver that polls on several threads needs one.
+    pub fn set_merge_waker(&self, waker: Waker) {
+        self.receiver.lock().set_waker(waker);
+    }
+
+    /// Lets other links pass one that will not be polled again. If a poll is under way, call it again after that.
+    pub fn leave_line(&self) {
+        self.receiver.try_lock().iter_mut().for_each(|receiver| receiver.leave_line());
     }
 
     /// How soon a half must be polled for the messages so far.
@@ -487,10 +499,9 @@ impl LinkSync {
         self.gauge.lock().flow
     }
 
-    /// Reads history and sends nothing. Call it every [`MIND_EVERY`](crate::MIND_EVERY) while a poll of the sending half
-    /// is put off.
+    /// Reads history and sends nothing. Call it before history turns over while a poll of the sending half is put off.
     pub fn mind_history(&self, replica: &Replica) {
-        self.sender.lock().read_history(replica);
+        self.sender.try_lock().iter_mut().for_each(|sender| sender.read_history(replica));
     }
 
     /// Whether batches have come since the receiving half's last poll.
@@ -578,7 +589,7 @@ impl LinkSync {
             step.messages.insert(0, (SyncLane::Control, wire::encode(&Message::ReceiptsHad(had))));
         }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
-        if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core) {
+        if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core && !receiver.is_in_line()) {
             self.tell_of_load(now.uptime, step);
         }
         self.note_copies(replica);

@@ -1,5 +1,6 @@
 //! Threads of low priority for a backlog's heavy work. They exist only while there is some.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -21,6 +22,13 @@ const KEPT: f32 = 0.95;
 const SHARE_MIN: f64 = 0.2;
 /// The rest of the cell is measured over at least this long.
 const USE_PERIOD: Duration = Duration::from_secs(1);
+
+thread_local!(static DOES_WITHOUT: Cell<bool> = const { Cell::new(false) });
+
+/// Has the calling thread do its heavy jobs itself, since it is not to wait for a thread of low priority.
+pub(crate) fn do_without() {
+    DOES_WITHOUT.set(true);
+}
 
 /// The threads, and when they last got a job.
 type Pool = (Arc<ThreadPool>, Instant);
@@ -109,11 +117,11 @@ impl NiceThreads {
 
 impl Background for NiceThreads {
     fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut()) {
-        let Some(pool) = self.pool() else {
-            job();
+        let asked_at = Instant::now();
+        let Some(pool) = (!DOES_WITHOUT.get()).then(|| self.pool()).flatten() else {
+            self.time(asked_at, job);
             return meanwhile();
         };
-        let asked_at = Instant::now();
         pool.in_place_scope(|scope| {
             let (running, ended) = mpsc::channel::<()>();
             scope.spawn(move |_| {

@@ -30,7 +30,6 @@ mod dating;
 mod doubts;
 mod expected;
 mod inventory;
-mod lag;
 mod ledger;
 mod losses;
 mod news;

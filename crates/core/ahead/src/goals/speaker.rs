@@ -14,7 +14,6 @@ use cellmesh_sync::{Error, Malformed};
 use super::announce::Announcer;
 use super::darkness::{Darkness, Standing};
 use super::inventory::Inventory;
-use super::lag::Lag;
 use super::news::News;
 use super::overdue::Overdue;
 use super::own::Own;
@@ -118,7 +117,6 @@ pub(crate) struct Speaker {
     /// Where this cell or a peer lacks writes that are nearly due, and when that is next worked out.
     pressing: Spans,
     pressing_at: Duration,
-    lag: Lag,
 }
 
 impl Speaker {
@@ -345,11 +343,7 @@ impl Speaker {
         if has_changed {
             replica.set_pressing(self.pressing.clone());
         }
-        let homes = neighbors.iter().filter(|from| from.link.is_in_core()).map(|from| &reach.sources[&from.id]);
-        let lag = self.lag.follow(homes, &self.known, &reach.config, now);
-        let is_lagging = !lag.is_empty();
-        replica.set_lag(lag);
-        is_lagging || (has_changed && neighbors.iter().any(|to| to.link.is_uplink()))
+        has_changed && neighbors.iter().any(|to| to.link.is_uplink())
     }
 
     /// An idle link is silent between two pings for as long as one that is down. So while reads may come to depend on one, this
@@ -415,7 +409,7 @@ impl Speaker {
         let next = if self.own.is_cut_up() { self.tick_at } else { step.rest_until.max(now) };
         let due_at = if self.has_news || self.has_heard {
             next
-        } else if (!is_linked || has_said_all()) && reach.is_idle() && self.pressing.is_empty() && self.lag.is_idle() {
+        } else if (!is_linked || has_said_all()) && reach.is_idle() && self.pressing.is_empty() {
             return (step.on_history, step.again) = (is_linked, reach.next_missed_ping(now));
         } else {
             self.tick_at

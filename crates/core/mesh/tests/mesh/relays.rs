@@ -152,39 +152,24 @@ fn a_new_home_of_a_wide_slot_goes_round_one_that_limps() {
 }
 
 #[test]
-fn ships_leave_a_home_of_a_wide_slot_that_lags_but_none_whose_fellow_is_late_with_its_own() {
+fn ships_stay_with_their_one_home_however_busy_the_homes_are() {
+    const TURN: Duration = Duration::from_secs(12);
     let ships = Vec::from_iter((0..8).map(|number| format!("ship{number}")));
-    for is_receiving_late in [true, false] {
-        let mut world = World::new(5, 5, &ships.iter().map(|ship| field(ship, &["{east}"])).collect_vec());
-        world.all().for_each(|cell| world.hold(cell, TaskKind::Ahead, false));
-        world.run_for(A_WHILE);
-        let parents = |world: &World| ships.iter().map(|ship| world.partners(ship, KEY).join(" ")).collect_vec();
-        let (homes, before) = (world.homes(KEY), parents(&world));
-        let slow = before.iter().min_by_key(|home| before.iter().filter(|other| other == home).count()).unwrap();
-        let work = |world: &mut World, seconds| {
-            for _ in 0..seconds {
-                assert!(homes.iter().chain(&ships).all(|cell| world.write(cell, KEY)));
-                world.run_for(Duration::from_secs(1));
-            }
-        };
-        // Batches are rare, but each is confirmed at once. So no link is stuck.
-        let links = homes.iter().filter(|home| *home != slow).map(|other| [other, slow].map(|home| world.index(home)));
-        let links =
-            links.map(|[other, slow]| if is_receiving_late { (other, slow) } else { (slow, other) }).collect_vec();
-        for &(from, to) in &links {
-            world.cells[from].ends[&to].link.set_rate_limit(Some(1));
-            world.wake_link(from, to);
+    let mut world = World::new(5, 5, &ships.iter().map(|ship| field(ship, &["{east}"])).collect_vec());
+    world.all().for_each(|cell| world.hold(cell, TaskKind::Ahead, false));
+    world.run_for(A_WHILE);
+    let parents = |world: &World| ships.iter().map(|ship| world.partners(ship, KEY).join(" ")).collect_vec();
+    let (homes, before) = (world.homes(KEY), parents(&world));
+    for _ in 0..4 {
+        for pair in homes.iter().map(|home| world.index(home)).permutations(2).collect_vec() {
+            let until = world.now + TURN - TURN / 20;
+            world.hold_back(pair[0], pair[1], &[SimLane::SyncBulk], until);
         }
-        work(&mut world, 30);
-        let after = parents(&world);
-        let stays = |(old, new): (&String, &String)| old == slow || new.contains(old);
-        assert!(before.iter().zip(&after).all(stays), "{before:?} became {after:?}");
-        assert!(!is_receiving_late || !after.iter().any(|homes| homes.contains(slow)), "{slow} is in {after:?}");
-        links.into_iter().for_each(|(from, to)| world.hang_up(from, to));
-        work(&mut world, 30);
-        assert_eq!(parents(&world), after);
-        work(&mut world, 60);
-        assert_eq!(parents(&world), before);
+        for _ in 0..TURN.as_secs() {
+            assert!(homes.iter().chain(&ships).all(|cell| world.write(cell, KEY)));
+            world.run_for(Duration::from_secs(1));
+            assert_eq!(parents(&world), before);
+        }
     }
 }
 

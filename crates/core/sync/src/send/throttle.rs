@@ -38,6 +38,8 @@ const LIVE_SHARE_TO_GO_FIRST: f64 = 0.4;
 const LIVE_SHARE_ALONE: f64 = 0.8;
 /// A cell whose clients write less than this share of what the lagging link carries is a bystander.
 const BYSTANDER_SHARE_MAX: f64 = 1.0 / 6.0;
+/// A bystander bears an unbroken lag for this long. Busy homes pass that of a widely held tag again and again, and catch up unaided.
+const BYSTANDER_PATIENCE: Duration = Duration::from_secs(15);
 /// While the lag is too long, this share of the peer's progress goes to shortening it, and the rest to new writes.
 const REPAID_SHARE: f64 = 0.25;
 
@@ -69,6 +71,8 @@ pub(super) struct Throttle {
     /// What the peer was last told.
     cargo: Cargo,
     hold: Option<WriteHold>,
+    /// Since when new writes have lagged by too much.
+    lags_since: Option<Duration>,
     is_left_behind: bool,
 }
 
@@ -138,7 +142,9 @@ impl Throttle {
         };
 
         let is_mostly_late = share.deliveries().add(own_weight, lag == Lag::InTime, now);
-        self.is_left_behind = !has_backlog && lag >= Lag::TooLong;
+        self.lags_since = (!has_backlog && lag >= Lag::TooLong).then(|| self.lags_since.unwrap_or(now));
+        let patience = if self.traffic.own_share() > BYSTANDER_SHARE_MAX { Duration::ZERO } else { BYSTANDER_PATIENCE };
+        self.is_left_behind = self.lags_since.is_some_and(|since| now >= since + patience);
         let cargo = Cargo {
             has_backlog,
             is_lagging: lag >= Lag::TooLong && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST,

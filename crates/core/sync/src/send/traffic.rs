@@ -97,6 +97,11 @@ impl Traffic {
         (self.live_weight + 1.0) / (self.weight + 1.0)
     }
 
+    /// The share that this cell's own clients have.
+    pub fn own_share(&self) -> f64 {
+        self.own_weight / (self.weight + 1.0)
+    }
+
     /// Whether it sweeps for a move, for a home that has returned, or for a backlog that came too fast to be passed on.
     pub fn sweeps_backlog(&self) -> bool {
         self.is_sweeping && !self.sweeps_for_writers

@@ -108,7 +108,7 @@ pub enum Flow {
     Sound,
     /// They wait.
     Slow,
-    /// None has been confirmed for seconds.
+    /// None has been confirmed for long, or the link is down.
     Stuck,
 }
 

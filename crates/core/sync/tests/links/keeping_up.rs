@@ -1,9 +1,12 @@
 //! Links under writes that never pause.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Key, Now, Spans};
+use cellmesh_crdt::{Key, Now, RING, Spans};
 use cellmesh_replica::{Access, Notes, Replica};
 use cellmesh_sync::{Background, Budget, Pace};
 
@@ -162,6 +165,39 @@ fn a_link_that_waits_for_its_turn_keeps_its_place_in_history() {
     }
     net.catch_up();
     assert_eq!(net.counters(0, 1).chunks_sent, 0);
+}
+
+#[derive(Default)]
+struct Wakes(AtomicUsize);
+
+impl Wake for Wakes {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Relaxed);
+    }
+}
+
+#[test]
+fn a_link_waits_for_a_span_between_polls_and_holds_up_no_other_once_it_has_ended() {
+    for has_ended in [false, true] {
+        let (mut net, wakes) = (Net::new(2, LONG_HISTORY), Arc::<Wakes>::default());
+        net.connect(0, 1);
+        net.run(Duration::from_secs(1));
+        net.link(1, 0).set_merge_waker(wakes.clone().into());
+        let ask = |net: &Net| net.cells[1].replica.ask_for_turn(&RING, false, Waker::noop());
+        let first = ask(&net);
+        net.set(0, "key", b"value");
+        net.run(Duration::from_secs(1));
+        let last = ask(&net);
+        drop(first);
+        assert_eq!((net.payloads(1, "key").len(), wakes.0.load(Relaxed), last.has_come()), (0, 1, false));
+        if has_ended {
+            net.link(1, 0).leave_line();
+        } else {
+            net.wake_link(1, 0);
+            net.catch_up();
+        }
+        assert_eq!((net.payloads(1, "key").len(), last.has_come()), (usize::from(!has_ended), true));
+    }
 }
 
 fn count_keys(net: &Net, cell: usize, prefix: &str, keys: usize) -> usize {
