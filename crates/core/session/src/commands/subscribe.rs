@@ -24,6 +24,9 @@ const CHANNEL_BYTES_MAX: usize = 2 * KEY_BYTES_MAX;
 /// Other subscribers wait for the lock while these are written.
 const MESSAGE_BYTES_PER_TURN: usize = 16 << 10;
 
+/// Parts of the names of the channels of Celery's commands, events and results, and of RQ's commands.
+const CHANNELS_OF_WORKERS: [&str; 5] = [".pidbox", "celeryev", "celery-task-meta-", "rq:pubsub:", "}:pubsub:"];
+
 /// What one session has subscribed to.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
@@ -42,6 +45,18 @@ impl Subscriptions {
     /// Those that another user has made are not, since they go by that one's rights.
     pub fn are_open_to(&self, user: &crate::access::User) -> bool {
         self.topics.iter().all(|(topic, maker)| *maker == user.index && topic.is_open_to(user))
+    }
+
+    /// The error with which it is closed for a message that it has missed.
+    ///
+    /// Job libraries end at `ERR`, and connect again at `LOADING`, which redis-py counts as a lost connection. On its defaults
+    /// redis-py would hide that from any other subscriber.
+    fn complaint(&self) -> Reply {
+        let is_of_worker = |topic: &Topic| {
+            CHANNELS_OF_WORKERS.iter().any(|part| memchr::memmem::find(&topic.name, part.as_bytes()).is_some())
+        };
+        let code = if self.topics.keys().any(is_of_worker) { "LOADING" } else { "ERR" };
+        Reply::error(format!("{code} this subscriber has missed notifications"))
     }
 
     pub fn bytes(&self) -> usize {
@@ -130,7 +145,7 @@ impl Session {
             Some(messages) => self.replies.append(messages.len(), |out| out.extend_from_slice(&messages)),
             // The error would take the place of that command's reply.
             None if self.has_task() && !self.may_wait_for_ever() => {}
-            None => self.close_with(&error("ERR this subscriber has missed notifications")),
+            None => self.close_with(&self.subscriptions.complaint()),
         }
     }
 

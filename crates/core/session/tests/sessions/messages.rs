@@ -147,6 +147,29 @@ fn a_ship_that_went_dark_during_a_transaction_tells_of_its_message_when_it_retur
 }
 
 #[test]
+fn a_job_librarys_subscriber_is_closed_with_an_error_that_it_outlives() {
+    let cases = [
+        ("PSUBSCRIBE {jobs}/0.celery.pidbox", "-LOADING"),
+        ("PSUBSCRIBE {jobs}/0.celeryev/worker.*", "-LOADING"),
+        ("SUBSCRIBE {jobs}celery-task-meta-7", "-LOADING"),
+        ("SUBSCRIBE {rq}:pubsub:worker-1", "-LOADING"),
+        ("SUBSCRIBE news", "-ERR"),
+    ];
+    let mut world = World::meshed(3);
+    let listeners = cases.map(|(subscribe, _)| {
+        let listener = world.connect("c");
+        world.run(listener, subscribe);
+        listener
+    });
+    world.pass(Duration::from_secs(1));
+    world.crash("b");
+    world.reboot_on("b", Default::default());
+    world.pass(Duration::from_secs(20));
+    assert_eq!(listeners.map(|it| world.take(it)), cases.map(|(_, error)| error));
+    assert!(listeners.iter().all(|it| world.is_closed(*it)));
+}
+
+#[test]
 fn a_subscriber_learns_of_the_message_of_a_depot_that_is_lost_for_good() {
     for (cell, is_retired) in [("c", true), ("c", false), (FIELD, true)] {
         let mut world = World::meshed(3);
