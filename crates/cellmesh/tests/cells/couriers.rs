@@ -97,9 +97,7 @@ async fn a_home_that_has_lost_another_ships_write_refuses_a_file_that_leaves_it_
     };
     cluster.wait_for("the core to confirm the write", leaves_it_out).await?;
     ships.iter().for_each(|ship| cluster.relay.isolate(ship, Cut::Reset));
-    cluster.kill("core-1").await?;
     cluster.restore("core-1", &backup).await?;
-    cluster.serve("core-1").await?;
     assert_eq!(run_when_ready(&cluster, "core-1", "EXISTS delivery").await?, "0");
 
     courier(&cluster, "ship-1", &["pack", &file, "--changes"]).await?;

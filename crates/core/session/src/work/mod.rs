@@ -208,7 +208,7 @@ impl Script {
 }
 
 fn parse(request: &[u8]) -> Option<(&'static Command, Args<'_>)> {
-    planted::count_chore(Chore::Parsing);
+    planted::count_chore(Chore::Pass);
     let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
     Some((Command::find(args.first()?)?, args))
 }

@@ -322,7 +322,7 @@ fn a_folded_floor_that_no_home_in_reach_has_is_given_up_though_the_route_awaits_
 }
 
 #[test]
-fn a_request_is_not_read_again_for_each_of_its_keys() {
+fn no_cell_goes_over_a_whole_request_for_each_of_its_keys() {
     const KEYS: u32 = 200;
     let each = |text: &str| (0..KEYS).map(|key| text.replace('#', &format!("{{t}}{key}"))).join(" ");
     let requests = [
@@ -338,18 +338,18 @@ fn a_request_is_not_read_again_for_each_of_its_keys() {
         (format!("MULTI; {} EXEC", each("RPUSH # 1;")), KEYS),
         (format!("WATCH {}; MULTI; {} EXEC", each("#"), each("SET # 1;")), KEYS),
     ];
-    for (request, command_count) in requests {
+    for ((request, command_count), at) in requests.into_iter().cartesian_product(0..3) {
         // After a late answer both homes have answered for the range, so each request has floors and is weighed.
-        let (mut world, [depot, server, _]) = settle();
+        let (mut world, cells @ [depot, server, _]) = settle();
         world.hold_answers(server, depot, LATE);
         assert_eq!(world.run_at(depot, "GET {t}old"), "1");
-        let client = world.connect(depot);
+        let client = world.connect(cells[at]);
         world.run(client, &format!("DEL {}", each("#")));
-        let before = chore_count(Chore::Parsing);
+        let before = chore_count(Chore::Pass);
         world.send(client, &request);
         world.pass(LATE * 5);
         assert_ne!(world.take(client), "");
-        let times = (chore_count(Chore::Parsing) - before) / command_count;
-        assert!(times < KEYS / 2, "{request:.20} is read {times} times");
+        let times = (chore_count(Chore::Pass) - before) / command_count;
+        assert!(times < KEYS / 2, "{request:.20} takes {times} passes at {}", cells[at]);
     }
 }

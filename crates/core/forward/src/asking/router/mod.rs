@@ -246,7 +246,7 @@ impl<W: Work> Router<W> {
                         self.peers.fences.lift(&places, ask);
                         self.has_news |= !places.is_empty();
                         if matches!(answer, Answer::Done { dot: Some(_), .. }) {
-                            places.into_iter().flatten().for_each(|at| self.owe_late_write(peer, at, now.uptime));
+                            self.owe_late_writes(peer, &Vec::from_iter(places.into_iter().flatten()), now.uptime);
                         }
                         Ok(())
                     }
@@ -284,11 +284,11 @@ impl<W: Work> Router<W> {
         now: Duration,
     ) {
         self.peers.record(peer, known);
-        for doubt @ (place, _) in doubts {
+        for &doubt @ (place, _) in &doubts {
             let stranded = self.peers.fences.hear(doubt, disk, now + self.peers.config.ask_interval);
             stranded.inspect(|session| self.sessions.end(*session, place.stretch, &mut self.peers));
-            self.owe_late_write(peer, place, now);
         }
+        self.owe_late_writes(peer, &Vec::from_iter(doubts.into_iter().map(|(place, _)| place)), now);
         self.has_news = true;
     }
 
@@ -378,8 +378,8 @@ impl<W: Work> Router<W> {
     }
 
     /// A write that was given up may have run after all. The next one to its key must replace it, wherever that runs.
-    fn owe_late_write(&mut self, peer: PeerIndex, place: Place, now: Duration) {
-        self.routes.raise_floor(place, (peer, None), Course::Detour, &mut self.peers, now);
+    fn owe_late_writes(&mut self, peer: PeerIndex, places: &[Place], now: Duration) {
+        self.routes.raise_floors(places, (peer, None), Course::Detour, &mut self.peers, now);
     }
 
     fn handle_report(&mut self, peer: PeerIndex, report: Report) {
@@ -494,11 +494,10 @@ impl<W: Work> Router<W> {
             }
             return;
         }
+        if !request.is_question() {
+            return self.routes.raise_floors(&job.places(), (peer, as_of), request.course, &mut self.peers, now);
+        }
         for place in job.places() {
-            if !request.is_question() {
-                self.routes.raise_floor(place, (peer, as_of), request.course, &mut self.peers, now);
-                continue;
-            }
             for index in self.routes.over(&place.stretch.span()) {
                 let span = place.within(self.routes.list[index].stretch).span();
                 self.routes.raise_base(index, source, &span, &mut self.peers, now);

@@ -2,7 +2,6 @@
 
 use cellmesh_crdt::{Closing, Unit};
 use cellmesh_resp::Reply;
-use itertools::Itertools;
 
 use crate::arguments::{self, Args, integer, keyword};
 use crate::command::{Command, KeyLayout, Keys};
@@ -122,13 +121,7 @@ impl<'a> Combination<'a> {
             self.sources.sort_by_key(|source| source.size);
         }
         if self.operation == Operation::Union {
-            let union = |left: Vec<Scored>, right: Vec<Scored>| {
-                let pairs = left.into_iter().merge_join_by(right, |left, right| (*left.member).cmp(&right.member));
-                let combine =
-                    |kept: Scored, other: Scored| Scored { score: (self.aggregate)(kept.score, other.score), ..kept };
-                pairs.map(|pair| pair.reduce(combine)).collect()
-            };
-            return self.sources.iter().map(|source| source.all(keys)).reduce(union).unwrap_or_default();
+            return self.unite(keys);
         }
         let mut items = self.sources[0].all(keys);
         for source in &self.sources[1..] {
@@ -138,6 +131,23 @@ impl<'a> Combination<'a> {
                 other.is_some() == (self.operation == Operation::Intersection)
             };
             keys.with(source.name, |entry| members::join(entry, source.kind, &mut items, |item| &item.member, keep));
+        }
+        items
+    }
+
+    /// Repeats are folded each time that the items have doubled, so many sources cost no more than their members.
+    fn unite(&self, keys: &mut Keys) -> Vec<Scored> {
+        let (mut items, mut folded_count) = (Vec::new(), 0);
+        for (index, source) in self.sources.iter().enumerate() {
+            items.extend(source.all(keys));
+            if items.len() >= 2 * folded_count || index + 1 == self.sources.len() {
+                items.sort_by(|left, right| (*left.member).cmp(&right.member));
+                items.dedup_by(|other, kept| {
+                    let is_repeat = other.member == kept.member;
+                    is_repeat.then(|| kept.score = (self.aggregate)(kept.score, other.score)).is_some()
+                });
+                folded_count = items.len();
+            }
         }
         items
     }
