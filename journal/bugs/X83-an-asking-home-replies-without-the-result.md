@@ -1,6 +1,6 @@
 # X83: a home that has asked the leader replies without the result
 
-**Open. Found by** comparing the manual with the interface, which has that home save the result before it replies.
+**Fixed while the leader answers. Found by** comparing the manual with the interface, which has that home save the result before it replies.
 
 **Shows as** a popped element that is still in that home's list, if it restarts and is cut off. The leader and a third home have the pop on their disks.
 
@@ -15,9 +15,10 @@
 of any transaction that has run since. If the leader's disk was then lost, that home had a job in one list and not in the other. `one_winner::whole_moves::a_home_that_asks_for_a_decision_takes_no_half_…` shows that with the patch.
 So it traded a missing copy for a wrong answer.
 
-**Steps left.** The asking home should ask the leader to send those keys by express, which [takes their transactions along](found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md#plain-transactions). That needs one new message.
-It cuts that home's knowledge for each late decision, so it must be timed under overload. The wait still ends if the leader dies, unless every answer carries the excerpts.
+**Fix.** From protocol 9 on, a home that has waited 0.3 s asks the leader to send those keys by express (`Work::SendResult`), which [takes their transactions along](found-ccore-2-a-move-is-torn-on-its-way-to-a-second-home.md#plain-transactions). It asks again every 50 ms.
 
-**Test.** `one_winner::open_bugs::a_home_that_asks_has_the_result_…` in `sessions` is expected to fail.
+**What is left.** The wait still ends after 0.8 s, as when the leader dies just after its answer. Only an answer that carried the excerpts would mend that, at a cost to every decision.
 
-**[Judged again](../what-merges-define.md).** A fix exists, so it stays an open bug.
+**Cost.** A home keeps the keys of each decision that it asks for. A late result cuts its knowledge at those keys. That was not timed under overload.
+
+**Test.** `one_winner::late_copies::a_home_that_asks_has_the_result_…` in `sessions`.

@@ -80,6 +80,8 @@ pub(crate) enum Work {
     Pledges(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
     /// From protocol 8 on: has it save a [`Carbon`](cellmesh_replica::Carbon) of the asking cell: a `bool`, which says whether it has.
     Carbon(Blob),
+    /// From protocol 9 on: has it send the asking home these keys of its decision by express, up to that write: a `()`.
+    SendResult(Dot, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

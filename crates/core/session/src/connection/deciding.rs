@@ -1,10 +1,11 @@
 //! A session's deciding commands: they go to their key's leader, and a home that sends one has the result on its disk before it replies.
 //! One that has run here waits for a second home.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V9;
 use cellmesh_crdt::{Blob, Border, Now, Position, Vector};
 use cellmesh_forward::{Work as _, succession_at};
 use cellmesh_replica::Lsn;
@@ -17,6 +18,9 @@ use crate::work::Work;
 
 /// A leader that has answered, and then sends nothing for this long, is not waited for.
 const RESULT_WAIT: Duration = Duration::from_millis(800);
+/// Sync gets this long to bring the result. Then the leader is asked to send it by express, again after each pause.
+const SYNC_TIME: Duration = Duration::from_millis(300);
+const EXPRESS_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Deciding {
@@ -26,6 +30,10 @@ pub(super) struct Deciding {
     pub is_opening: bool,
     /// Outcomes that wait for this cell's replica, each until an uptime.
     results: VecDeque<(Ticket, Outcome, Duration)>,
+    /// The keys of the jobs whose results it may come to wait for.
+    keys: VecDeque<(Ticket, Vec<Blob>)>,
+    /// When their leaders are next asked for those that are late.
+    express_at: Duration,
     /// When the other homes are next asked to send the first of those at once, and the pause before that.
     hurry: (Duration, Duration),
     unconfirmed: Unconfirmed<(Ticket, Outcome)>,
@@ -53,13 +61,14 @@ impl Session {
 
     /// Call it for each job that goes to the router, before the session counts as diverted for it.
     #[inline]
-    pub(super) fn note_routed(&mut self, job: &Job) {
+    pub(super) fn note_routed(&mut self, ticket: Ticket, job: &Job) {
         let Some(position) = job.work.decided_at() else { return };
         let executor = &self.service.executor;
         let view = executor.view.load();
         if let Some(map) = view.map.as_ref().filter(|_| view.serves(position)) {
             self.deciding.is_opening |= !self.is_diverted;
             self.deciding.is_under_way = true;
+            self.deciding.keys.push_back((ticket, job.work.keys()));
             // The leader waits for what this cell has written.
             succession_at(map, position).first().inspect(|leader| executor.host.hurry_to(leader));
         }
@@ -98,20 +107,57 @@ impl Session {
             self.service.executor.replica.wake_when_published(waker);
         }
         while let Some((ticket, mut outcome, until)) = self.deciding.results.pop_front() {
+            let place = self.deciding.keys.iter().position(|(its, _)| *its == ticket);
             if let Outcome::Done { lsn, written: Some(written), .. } = &mut outcome {
-                match self.merged_at(written) {
+                let keys = place.map_or(&[][..], |place| &self.deciding.keys[place].1);
+                match self.merged_at(written).or_else(|| self.expressed_at(written, keys)) {
                     Some(merged_at) => *lsn = merged_at.max(*lsn),
                     None if now.uptime < until => {
                         self.hurry_result(written.positions[0], now);
-                        return self.deciding.results.push_front((ticket, outcome, until));
+                        self.deciding.results.push_front((ticket, outcome, until));
+                        return self.ask_for_results(now);
                     }
                     None => {}
                 }
             }
             self.deciding.hurry = Default::default();
+            place.inspect(|place| _ = self.deciding.keys.remove(*place));
             self.deliver(ticket, outcome);
         }
         self.deciding.is_under_way = !self.is_settled();
+        if !self.deciding.is_under_way {
+            self.deciding.keys.clear();
+        }
+    }
+
+    /// Asks the leaders for the keys of the results that are late, each up to the last of them.
+    fn ask_for_results(&mut self, now: Now) {
+        let Deciding { results, keys, express_at, .. } = &mut self.deciding;
+        let is_late = |until: &Duration| now.uptime + RESULT_WAIT >= *until + SYNC_TIME;
+        if now.uptime < *express_at {
+            return;
+        }
+        *express_at = now.uptime + EXPRESS_PAUSE;
+        let (mut keys, mut asked) = (keys.iter(), BTreeSet::new());
+        let late = results.iter().take_while(|(.., until)| is_late(until) && self.service.executor.replica.allows(V9));
+        let late = Vec::from_iter(late.filter_map(|(ticket, outcome, _)| {
+            let Outcome::Done { written: Some(written), .. } = outcome else { return None };
+            Some((written.dots.first()?, &keys.find(|(its, _)| its == ticket)?.1))
+        }));
+        for ((leader, dot), keys) in late.into_iter().rev().filter(|(_, keys)| asked.insert(*keys)) {
+            self.outbox.push((Ticket::Nobody, Job::ask(Work::SendResult(*dot, keys.clone()), leader.clone()), true));
+        }
+    }
+
+    /// The place in the log from which on this cell's replica has the write at each of these keys.
+    fn expressed_at(&self, Written { dots, .. }: &Written, keys: &[Blob]) -> Option<Lsn> {
+        let writes = Vector::from_iter(dots.iter().map(|(_, dot)| *dot));
+        let known_at = |key: &Blob| {
+            let span = Border::around_key(Position::of(key), key);
+            let (known, lsn) = self.service.executor.replica.latest(&span);
+            known.covers(&span, &writes).then_some(lsn)
+        };
+        keys.iter().map(known_at).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// A result may come by way of another home, which would keep it for its next window.
@@ -130,7 +176,11 @@ impl Session {
     /// The uptime at which to look at what waits for a replica.
     #[inline]
     pub(super) fn result_due_at(&self, waker: &Waker, now: Now) -> Option<Duration> {
-        let result_at = self.deciding.results.front().map(|(.., until)| self.deciding.hurry.0.min(*until));
+        let result_at = self
+            .deciding
+            .results
+            .front()
+            .map(|(.., until)| self.deciding.hurry.0.min(self.deciding.express_at).min(*until));
         result_at.into_iter().chain(self.deciding.unconfirmed.due_at(&self.service.executor, waker, now)).min()
     }
 

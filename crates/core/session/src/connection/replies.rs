@@ -201,6 +201,13 @@ impl Replies {
         self.open_claims.extend(claim.map(|claim| (number, claim)));
     }
 
+    /// Adds the reply of a pop that has the elements of this claim, and may leave once the log is synced up to `lsn`.
+    pub fn push_popped(&mut self, (reply, claim): (Blob, Claim), lsn: Lsn, protocol: Protocol) {
+        self.claim_next(Some(claim));
+        let number = self.reserve((1, 0), true, Join::Single, protocol);
+        self.fill(number, 0, Ok(reply), lsn);
+    }
+
     /// Shows an outcome to the claim of this awaited reply, if it has one.
     #[inline]
     pub fn judge_claim(&mut self, number: u64, outcome: &Outcome) {

@@ -509,11 +509,7 @@ impl Session {
                 self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
                 self.replies.push_encoded(&reply);
             }
-            Ending::Popped(reply, claim) => {
-                self.replies.claim_next(Some(*claim));
-                let number = self.replies.reserve((1, 0), true, Join::Single, self.protocol);
-                self.replies.fill(number, 0, Ok(reply), basis.lsn);
-            }
+            Ending::Popped(reply, claim) => self.replies.push_popped((reply, *claim), basis.lsn, self.protocol),
             Ending::Change(change) => {
                 let reply = change(self);
                 self.replies.push(&reply, self.protocol);
@@ -608,7 +604,7 @@ impl Session {
             },
             _ => {}
         }
-        self.note_routed(&job);
+        self.note_routed(ticket, &job);
         self.is_diverted |= diverts || job.work.may_use_any_key();
         if matches!((&job.work, &job.goal), (Work::Script(_), Goal::Run | Goal::RunAt(_))) {
             self.count_forwarded(job.work.keys().iter().map(|key| (&**key, Position::of(key))), now);

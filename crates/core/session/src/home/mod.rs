@@ -560,6 +560,7 @@ impl Home {
             // They show no key, so they pass the answers that wait for a slow disk.
             work @ (Work::Bids(_)
             | Work::Hurry
+            | Work::SendResult(..)
             | Work::Express(_)
             | Work::Notice(_)
             | Work::Stragglers(_)
@@ -655,19 +656,26 @@ impl Home {
 
 /// Whether core cells ask it of each other for their own ends, whichever client gave them cause.
 fn is_among_leaders(work: &Work) -> bool {
-    matches!(work, Work::Agrees(_) | Work::Leads(_) | Work::Share(_) | Work::Bids(_) | Work::Hurry | Work::Express(_))
-        || matches!(
-            work,
-            Work::Rivals(..)
-                | Work::SharedOut(_)
-                | Work::Notice(_)
-                | Work::Carbon(_)
-                | Work::Stragglers(_)
-                | Work::Fates(_)
-                | Work::Takes(_)
-                | Work::Pledges(_)
-        )
-        || matches!(work, Work::Change(args) if relay::is_asked(args))
+    matches!(
+        work,
+        Work::Agrees(_)
+            | Work::Leads(_)
+            | Work::Share(_)
+            | Work::Bids(_)
+            | Work::Hurry
+            | Work::Express(_)
+            | Work::SendResult(..)
+    ) || matches!(
+        work,
+        Work::Rivals(..)
+            | Work::SharedOut(_)
+            | Work::Notice(_)
+            | Work::Carbon(_)
+            | Work::Stragglers(_)
+            | Work::Fates(_)
+            | Work::Takes(_)
+            | Work::Pledges(_)
+    ) || matches!(work, Work::Change(args) if relay::is_asked(args))
 }
 
 #[inline]

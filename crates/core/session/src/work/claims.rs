@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Executor, Ran, Step, Stop, Work};
 use crate::forward::{Job, Outcome};
-use crate::leaders::is_unconfirmed;
+use crate::leaders::{Popping, is_unconfirmed};
 use crate::wire::{Fate, Ticket};
 
 /// They read as notes of tokens whose user has no name. Each lasts until a leader has been told of it, and then as long as those.
@@ -34,6 +34,8 @@ pub(crate) struct Claim {
     ticket: Ticket,
     positions: SmallVec<[Position; 2]>,
     taken: Taken,
+    /// What a pop has removed that has run here with no pledge. It gets one only if it becomes an orphan.
+    unpledged: Option<Box<Popping>>,
     is_settled: bool,
 }
 
@@ -54,8 +56,14 @@ impl Claim {
             let (executor, ticket, positions) = (executor.clone(), executor.tokens.new_ticket(), job.positions.clone());
             executor.claims.unsaved.lock().insert(ticket, Fate::Open);
             script.steps.push(Step::Claim(ticket));
-            Self { executor, ticket, positions, taken: Taken::Unknown, is_settled: false }
+            Self { executor, ticket, positions, taken: Taken::Unknown, unpledged: None, is_settled: false }
         })
+    }
+
+    /// That of a pop which this cell has run by itself. Its elements are in its reply.
+    pub fn of_own(executor: &Arc<Executor>, popping: Popping) -> Self {
+        let (executor, ticket, unpledged) = (executor.clone(), executor.tokens.new_ticket(), Some(popping.into()));
+        Self { executor, ticket, positions: SmallVec::new(), taken: Taken::InReply, unpledged, is_settled: false }
     }
 
     /// Takes the outcome of its job. An error says that nothing was taken only if nothing was written.
@@ -97,6 +105,12 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
+        if let Some(popping) = self.unpledged.take() {
+            if !self.is_settled {
+                self.executor.pledge_late(self.ticket, *popping, self.save_orphan());
+            }
+            return;
+        }
         let is_unsaved = !self.is_settled && self.save_orphan().is_err();
         let mut unsaved = self.executor.claims.unsaved.lock();
         let was = if is_unsaved { unsaved.insert(self.ticket, Fate::Orphan) } else { unsaved.remove(&self.ticket) };

@@ -20,7 +20,7 @@ use super::executor::Locked;
 use super::parking::Whereabouts;
 use super::{Caller, Executor, Script, Step, Stop};
 use crate::forward::Failure;
-use crate::leaders::{Removed, Stake};
+use crate::leaders::{Popping, Removed, Stake};
 
 /// An element has at most this many.
 pub(crate) const PRECEDENTS_MAX: usize = 4;
@@ -185,10 +185,18 @@ impl Precedents {
     }
 
     /// What a lone pop has removed in this try, with the precedents of that.
-    pub fn popped(&self) -> Option<(Undoing, Vec<u64>, Vec<Precedent>)> {
+    pub fn popped(&self) -> Option<Popping> {
         self.change(|State { this_try: Try { pledged, unindexed, .. }, .. }| {
             pledged.take().map(|(undoing, elements)| (undoing, elements, std::mem::take(unindexed)))
         })
+    }
+
+    /// A command runs again, after its keys have been restored.
+    #[inline]
+    pub fn forget_pops(&self) {
+        if let Some(State { this_try, .. }) = self.state.borrow_mut().as_deref_mut() {
+            (this_try.pledged, this_try.spent) = Default::default();
+        }
     }
 
     /// The elements that this try has spent.

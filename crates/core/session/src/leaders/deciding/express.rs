@@ -323,6 +323,23 @@ impl Executor {
         }
     }
 
+    /// Sends a decision's keys to the home that has asked for it, and still lacks it. That home asks until it has them.
+    pub fn send_result(&self, home: &CellId, (dot, keys): (Dot, &[Blob]), now: Now) {
+        let mut seats = self.leaders.deciding.seats_without_lease.lock();
+        let seat = seats.entry(vec![home.clone()]).or_insert_with_key(|it| Seat::without_lease(it).into()).clone();
+        drop(seats);
+        let has_it = |key: &&Blob| {
+            let span = Border::around_key(Position::of(key), key);
+            self.replica.latest(&span).0.most(&span).has(dot)
+        };
+        let writes = Arc::<Writes>::from_iter(keys.iter().filter(has_it).map(|key| (key.clone(), dot)));
+        let mut express = seat.express.lock();
+        express.join(&writes);
+        writes.iter().for_each(|write| express.want(write, now.uptime));
+        drop(express);
+        self.send_express(&seat, &[home], now);
+    }
+
     /// Merges what a leader has sent, and says what this home then has.
     pub fn take_express(&self, keys: &[Expressed], reader: u64, now: Now) -> Ran {
         let groups = keys.chunk_by(|_, next| next.is_joined);

@@ -34,7 +34,7 @@ use itertools::Itertools;
 use lease::{Entry, Leases, Reach, Seat};
 use parking_lot::Mutex;
 use pledges::Pledges;
-pub(crate) use pledges::{Pledged, is_of_pledge};
+pub(crate) use pledges::{Pledged, Popping, is_of_pledge};
 pub(crate) use returns::Returns;
 pub(crate) use rounds::Rounds;
 use smallvec::SmallVec;

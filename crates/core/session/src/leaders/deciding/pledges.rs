@@ -38,6 +38,9 @@ pub(super) enum End {
     GivenUp(&'static str),
 }
 
+/// What a pop has removed: what puts it back, what tells each element from others, and their precedents.
+pub(crate) type Popping = (Undoing, Vec<u64>, Vec<Precedent>);
+
 /// The value of a pledge's note.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Pledge {
@@ -186,7 +189,7 @@ impl Executor {
         &self,
         mandate: &Mandate,
         (origin, claim): (&CellId, Ticket),
-        (undoing, elements, precedents): (Undoing, Vec<u64>, Vec<Precedent>),
+        (undoing, elements, precedents): Popping,
         notes: &mut Notes,
         now: Now,
     ) -> Pledged {
@@ -197,6 +200,18 @@ impl Executor {
         notes.put(&pledge_name(claim.of(&pledge.origin)), Some(self.tokens.outlasting(&pledge, now)));
         let (dot, stands) = (Dot { actor: run, sequence: 0 }, stands.unwrap_or_else(|| Arc::new(true.into())));
         Pledged { stands, is_of_this_run: true, ..Pledged::of(pledge, dot, Lsn::default()) }
+    }
+
+    /// Saves the pledge of a pop that this cell has run by itself, once its claim is saved as an orphan.
+    pub fn pledge_late(&self, claim: Ticket, (undoing, elements, precedents): Popping, orphaned: Result<Lsn, Refusal>) {
+        let (origin, run) = (self.cell.clone(), self.replica.actor());
+        let pledge =
+            Pledge { origin, claim, run, grounds: None, undoing, elements, precedents, is_sure: true, heir: None };
+        let note = Note { name: pledge_name(claim.of(&self.cell)), value: Some(self.tokens.lasting(&pledge)) };
+        match orphaned.and_then(|_| self.replica.put_notes_in_reserve(vec![note])) {
+            Ok(lsn) => self.take_up_pledge(pledge, lsn),
+            Err(refusal) => self.give_up_elements(&pledge.undoing.key, pledge.elements.len(), &refusal.to_string()),
+        }
     }
 
     pub(super) fn read_pledge(&self, id: Ticket) -> Result<Option<Pledge>, Refusal> {

@@ -276,3 +276,21 @@ fn a_waiting_pop_does_not_start_so_late_that_its_copy_would_outlast_its_answer()
     });
     assert_eq!(given, ["[{q} job]"; 5]);
 }
+
+#[test]
+fn a_home_that_asks_has_the_result_before_it_replies_though_its_sync_is_late() {
+    for place in 1..3 {
+        let mut world = World::meshed(3);
+        let homes @ [first, ..] = homes_of::<3>(&world, "{q}");
+        let asker = homes[place];
+        assert_eq!(world.run_at(first, "RPUSH {q} old a; LPOP {q}"), "2; old");
+        world.pass(SECOND);
+        world.hold(asker, TaskKind::Receive, true);
+        assert_eq!(world.run_at(asker, "LPOP {q}"), "a");
+        world.reboot(asker);
+        world.cut(asker, &CORES.into_iter().chain([FIELD]).filter(|cell| *cell != asker).collect_vec());
+        world.pass(SECOND * 15);
+        let length = world.run_at(asker, "MESH READS LOCAL; LLEN {q}");
+        assert_eq!(length, "OK; 0", "the home has replied without the result");
+    }
+}

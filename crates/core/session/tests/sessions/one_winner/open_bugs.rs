@@ -59,26 +59,6 @@ fn a_forwarded_decision_is_answered_while_a_backlog_makes_round_trips_take_a_sec
     assert_eq!(replies, "2; a", "a full link fails a forwarded decision");
 }
 
-/// See `journal/bugs/X83-an-asking-home-replies-without-the-result.md`.
-#[test]
-#[should_panic(expected = "the home has replied without the result")]
-fn a_home_that_asks_has_the_result_before_it_replies_though_its_sync_is_late() {
-    for place in 1..3 {
-        let mut world = World::meshed(3);
-        let homes @ [first, ..] = homes_of::<3>(&world, "{q}");
-        let asker = homes[place];
-        assert_eq!(world.run_at(first, "RPUSH {q} old a; LPOP {q}"), "2; old");
-        world.pass(SECOND);
-        world.hold(asker, TaskKind::Receive, true);
-        assert_eq!(world.run_at(asker, "LPOP {q}"), "a");
-        world.reboot(asker);
-        world.cut(asker, &CORES.into_iter().chain([FIELD]).filter(|cell| *cell != asker).collect_vec());
-        world.pass(SECOND * 15);
-        let length = world.run_at(asker, "MESH READS LOCAL; LLEN {q}");
-        assert_eq!(length, "OK; 0", "the home has replied without the result");
-    }
-}
-
 /// See `journal/bugs/found-tdecide-6-a-slow-second-home-stops-decisions.md`.
 #[test]
 #[should_panic(expected = "a decision waits for the second home's disk")]

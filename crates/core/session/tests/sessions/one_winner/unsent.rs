@@ -308,3 +308,22 @@ fn a_hang_up_before_the_disk_has_saved_the_pop_loses_nothing() {
         assert_eq!(world.run_at(first, "LRANGE {q} 0 -1"), "[b c d]", "{pop}");
     }
 }
+
+#[test]
+fn a_pop_that_a_cell_runs_by_itself_goes_back_if_its_reply_does_not_leave() {
+    for ((fill, show, pops), tag) in KINDS[2..].iter().cartesian_product(["{q}", "{own}"]) {
+        let mut world = World::meshed(1);
+        let [home] = homes_of(&world, tag);
+        let (cell, show) = (if tag == "{own}" { FIELD } else { home }, show.replace("{q}", tag));
+        world.run_at(cell, &fill.replace("{q}", tag));
+        let before = world.run_at(cell, &show);
+        for (pop, is_stalled) in pops.iter().cartesian_product([false, true]) {
+            world.pass(SECOND);
+            world.stick_disk(cell, is_stalled);
+            drop(await_reply(&mut world, cell, false, &format!("{pop}\n{pop}\n").replace("{q}", tag)));
+            world.stick_disk(cell, false);
+            world.pass(SECOND * 10);
+            assert_eq!([cell, home].map(|it| world.run_at(it, &show)), [&*before; 2], "{pop} at {cell}, {is_stalled}");
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# A pop that a cell runs by itself is not undone
+
+**Fixed for plain pops of lists and sorted sets. Found by** a model that compared the manual with the interface.
+
+**Showed as** a lost element at a key's only home, at a ship that holds the key, or under `MESH READS LOCAL`. It took a stalled disk, a hang-up or a closed connection.
+
+**Cause.** Such a pop is no job, so it had no claim and no pledge.
+
+**Fix.** Its claim keeps what it removed in memory, beside its reply. Only if that reply never leaves is a pledge saved, which then goes back as any other does. So a pop that is answered writes nothing more.
+
+**What is left.** `SPOP`, pops in transactions and scripts, and a waiting pop at a ship that holds the key or under `LOCAL`, are still not undone. An element is also lost if its cell dies before the late pledge is saved.
+A ship's return asks nobody, so the element can run twice if the core has popped it too. Two such pops may both win anyway.
+
+**Cost.** Each such pop hashes its elements' identities and copies its reply once more.
+
+**Test.** `one_winner::unsent::a_pop_that_a_cell_runs_by_itself_…` in `sessions`.
