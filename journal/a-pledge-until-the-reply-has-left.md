@@ -29,3 +29,13 @@ Rewriting the pledge after each piece would have cost the square of its size. A 
 
 - Making an orphan of every error looked safest. But a dark ship refuses thousands of pops a second, and each would have left a note. An error now counts as doubtful only if its job has written.
 - A hang-up behind a wait first disowned all of the connection's pops. That cut the output of a client that had only closed its side, while its later commands still ran.
+
+## The simulator's play of jobs
+
+Seeds never sent a pop through a connection, so none of these bugs could show there. `seeds --jobs` now does. It cannot name the elements that went with a dead cell, so it counts how many its pops could have taken.
+Its first version pushed 100 jobs a second over the links of seeds that carry one frame in a round trip. Two of 18 seeds were still catching up after the promised minute. Those seeds now get the default links in this play, and all get a third of the load.
+
+## Two leads that no test shows
+
+- Two assertions compared a pop's reply with what it had removed. No input that trips them is known. They went with the parser of replies.
+- A ship took a failed read of a spent element's note for no note. But such a read also stops its replica, so that no pop follows. The ship now reads the note again before it removes the element, and gives none after an error.

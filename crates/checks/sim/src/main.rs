@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use cellmesh_sim::{Limping, Report, Script, run_both, run_outage, run_sessions, shrink};
+use cellmesh_sim::{Limping, Report, Script, run_both, run_jobs, run_outage, run_sessions, shrink};
 use clap::Parser;
 use indicatif::ParallelProgressIterator;
 use rayon::prelude::*;
@@ -47,6 +47,9 @@ struct Plays {
     /// Only the third play, which checks that pools outlive a home
     #[arg(long)]
     outage: bool,
+    /// Only the fourth play, which checks that no job is lost
+    #[arg(long)]
+    jobs: bool,
 }
 
 impl Plays {
@@ -54,6 +57,7 @@ impl Plays {
         match self {
             Self { sessions: true, .. } => run_sessions,
             Self { outage: true, .. } => run_outage,
+            Self { jobs: true, .. } => run_jobs,
             _ => run_both,
         }
     }

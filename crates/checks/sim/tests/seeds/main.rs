@@ -1,5 +1,6 @@
 //! A slice of the simulator's seeds, its known cases, and proof that its checks can fail.
 
+mod jobs;
 mod sessions;
 
 use std::collections::BTreeSet;
