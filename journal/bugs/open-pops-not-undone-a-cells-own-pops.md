@@ -11,6 +11,6 @@
 **What is left.** `SPOP`, pops in transactions and scripts, and a waiting pop at a ship that holds the key or under `LOCAL`, are still not undone. An element is also lost if its cell dies before the late pledge is saved.
 A ship's return asks nobody, so the element can run twice if the core has popped it too. Two such pops may both win anyway.
 
-**Cost.** Each such pop hashes its elements' identities and copies its reply once more.
+**Cost.** Each such pop hashes its elements' identities and copies its reply once more. Pipelined `LPOP`s at a lone depot took 25 to 32 µs of processor time for 10 bytes, against 27 to 29 before, and 135 to 155 µs for 50 kB, against 65 to 125. Those are three runs each of the `quick` profile, on a busy machine.
 
 **Test.** `one_winner::unsent::a_pop_that_a_cell_runs_by_itself_…` in `sessions`.
