@@ -37,6 +37,28 @@ in the cell's own queue, which knew nothing of cluster ports. That queue now doe
 It has one thread, so nothing could happen inside a command. The held turn now runs on a second thread, which stops at the write's first look at its key. Only one of the two runs at a time.
 If another task needs the locked keys, the write ends there, so nothing deadlocks and seeds still replay. The held write comes at the end of the play of sessions, so that every known seed keeps its course.
 
+## What it costs
+
+Processor time of three depots for each key, in µs, from three alternating runs of test builds on a busy machine. The difference is within the noise.
+
+| | `SET` before | after | `MSET` of 500 before | after |
+| --- | --- | --- | --- | --- |
+| at a home | 10.5 to 14.9 | 10.2 to 13.0 | 8.2 to 11.8 | 8.2 to 8.8 |
+| forwarded | 18.1 to 25.0 | 18.8 to 20.9 | 9.4 to 13.8 | 10.4 to 12.4 |
+| at a cluster port | 14.6 to 18.6 | 16.2 to 17.7 | 11.6 to 16.2 | 11.4 to 14.8 |
+
+Transactions under `WATCH` that ran for up to 3.6 s still committed, at both ports and beside other writers, in 8 of 8 tries.
+
+## Under faults
+
+A tester's load and checker ran 13 times, for 80 or 120 s, with pauses and slow disks, and twice with kills too. Ten runs had nothing that the manual does not allow.
+
+| run | found |
+| --- | --- |
+| one | A key ended wrong after an `UNCERTAIN` write, with two copies and no kill. Its record was not kept, so **it is not traced**. Six more runs with that seed's faults did not show it again. |
+| one | Record 6, with a paused leader whose client had timed out. |
+| one | Three false `OVERLOAD`s, on three crowded processors. |
+
 ## What is left
 
 A leader can still be paused between its last check and the log, or between the log and the second home. Its write then has an earlier time than the next leader's, but a removal there does not take it.

@@ -7,7 +7,7 @@
 **Cause.** There were two. A hold ended at a fixed uptime, which the pause had used up. And a copy at any second home ended it, although a takeover asks the homes only once: a copy that comes later may be at a home that does not lead.
 
 **Fix.** One copy is enough only if the lease still holds when it has been seen, as for a decision. Otherwise the reply waits until every home that is not dark has the write or a notice of it, or until the cell leads again.
-A wait in which the cell was paused no longer lets it answer alone. Darkness still does, and that is counted in running time.
+A wait in which the cell was paused no longer lets it answer alone. Darkness still does, and that is counted in running time. With the same steps, none of 95 such writes is missing or outlives its `DEL`.
 
 **Not chosen.** `UNCERTAIN` after a lapse would be true, but the write is saved, and a resend would count an increment twice. Beginning the wait anew would still have let a timer decide, and a link may take longer than that to come back.
 
