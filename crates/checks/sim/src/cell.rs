@@ -282,6 +282,7 @@ impl World {
             load: Load::default(),
             started_at: self.now,
         });
+        self.look_between_steps(index);
         self.trace(format_args!(
             "{} starts as {:?}",
             self.cells[index].spec.name,

@@ -155,6 +155,7 @@ impl World {
     /// Panics unless the cell, if it serves the key, shows exactly the merge of the operations that it has seen.
     pub(crate) fn check_key(&self, cell: usize, key: usize) {
         let key = self.keys.get(key);
+        self.check_versions(cell, &key.name.as_bytes().into());
         let Some(known) = self.knowledge_of(cell, key).filter(|_| key.kind != Kind::Mixed) else { return };
         let name = &self.cells[cell].spec.name;
         let absent = if key.kind == Kind::Set { "0" } else { "nil" };

@@ -146,6 +146,7 @@ impl World {
         if matches!(task, Task::Receive(_) | Task::MergeStaged | Task::KEYS | Task::PrepareLog) {
             self.check_keys_are_whole(cell);
         }
+        (task == Task::KEYS).then(|| self.check_fetched_versions(cell));
         if outcome == Err(Refusal::DiskFull) {
             self.run_at(cell, task, self.now + FULL_DISK_RETRY);
         }

@@ -29,6 +29,7 @@ impl World {
 
     /// Lets one role of a cell's link do one message's work.
     pub fn poll_fill(&mut self, cell: usize, peer: usize, role: Role) {
+        (role == Role::Take).then(|| self.look_at_reserved_keys(cell));
         let Some(end) = self.cells[cell].ends.get(&peer) else { return };
         let queued_bytes = self.limits.path(end.bulk_free_at.saturating_sub(self.now)).queued_bytes;
         let step = end.fill.poll(role, queued_bytes, self.clock(cell)).expect("core cells keep to the protocol");

@@ -57,6 +57,8 @@ pub struct World {
     pub has_uneven_keys: bool,
     /// Whether half of the removals are final.
     pub(crate) has_finals: bool,
+    /// Whether each [version](crate::versions) is followed. A test that makes frames by hand may remove any.
+    pub(crate) follows_versions: bool,
     /// The writes, and what they must add up to.
     pub oracle: Oracle,
     pub(crate) timing: Timing,
@@ -94,6 +96,7 @@ impl World {
             may_withhold: false,
             has_uneven_keys: false,
             has_finals: false,
+            follows_versions: false,
             oracle: Oracle::default(),
             timing,
             random: Random::seed_from_u64(0),

@@ -246,6 +246,7 @@ impl Replica {
         if let Some(dot) = dot {
             for key in changed(open) {
                 self.last_writes.note(key.entry.position, dot);
+                crate::witness::show_write(key, dot);
                 key.stamp(dot, appended.lsn);
             }
         }

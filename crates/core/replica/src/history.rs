@@ -60,8 +60,9 @@ pub struct Record {
 }
 
 impl Record {
-    /// The part of it that lies in the span, as a frame.
+    /// The part of it that lies in the span, as a frame. There is none for an [ingestion](Origin::Ingested).
     pub fn frame(&self, span: Span) -> Frame {
+        assert!(self.origin != Origin::Ingested, "a frame would bring a fill's knowledge without its keys");
         let (base, upto) = (self.before.clone(), self.after.clone());
         let (keys, removals) =
             (KeyDelta::all_within(&self.keys, &span).collect(), self.removals.between(&span, &base, &upto));

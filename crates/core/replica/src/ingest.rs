@@ -9,12 +9,12 @@ use cellmesh_crdt::{Knowledge, probe};
 
 use crate::journal::Before;
 use crate::log::entry::Head;
+use crate::pairing::Turn;
 use crate::store::meta::{self, Meta};
-use crate::{Batch, Excerpt, Lsn, Refusal, Replica, SortedFiles, Table};
+use crate::{Batch, Excerpt, Lsn, Positions, Refusal, Replica, SortedFiles, StorageError, Table};
 
 /// Rows of whole keys, with all that must reach the store together with them.
-#[derive(Default)]
-pub struct Ingestion {
+pub(crate) struct Ingestion {
     /// Each row replaces the store's.
     pub files: Vec<SortedFiles>,
     /// What they add to the knowledge.
@@ -26,8 +26,12 @@ pub struct Ingestion {
 impl Replica {
     /// Returns the place in the log after which the gain may be told. It takes a write-back and a flush.
     ///
-    /// The caller keeps merges off the spans, and keeps their keys from being cached or used until this returns.
-    pub fn ingest(&self, Ingestion { files, gain, marks }: Ingestion) -> Result<Lsn, Refusal> {
+    /// The range must be empty, and the caller keeps merges and writes off it. Fetches may look at its keys meanwhile.
+    pub(crate) fn ingest(
+        &self,
+        range: &Positions,
+        Ingestion { files, gain, marks }: Ingestion,
+    ) -> Result<Lsn, Refusal> {
         let (backing, mut unstored) = (&self.cache.backing, self.write_backs.unstored_cut.lock());
         self.health()?;
         // The files must come after each drop and change that the log has of their spans.
@@ -53,16 +57,24 @@ impl Replica {
             Some(&Meta::encode(self.format_version(), stored.lsn, &next_knowledge, &backing.codec.actors)),
         );
         self.note_ingestion(&gain.spans(), &mut batch).map_err(|error| self.health.read_failed(error))?;
-        backing.store.ingest(&batch, files, &gain.spans()).map_err(|error| self.health.write_failed(error))?;
+        self.hide_arrivals(Some(range));
+        if let Err(error) = backing.store.ingest(&batch, files, &gain.spans()) {
+            // A full disk has taken nothing. Any other failure may have left some of the rows, and stops the replica.
+            (error == StorageError::Full).then(|| self.hide_arrivals(None));
+            return Err(self.health.write_failed(error));
+        }
         // Snapshots stay as they are until the next write-back, since none may be ahead of what is published.
         *self.write_backs.ingested_journals.lock() = Some(journals);
 
-        let (mut knowledge, mut lsn) = (self.knowledge.lock(), Lsn::default());
-        for (span, gain) in gain.iter() {
-            knowledge.raise(span, gain);
-            let head = Head::Ingested { span: span.clone(), gain: gain.clone() };
-            lsn = self.log.append_head(self.log.lock_tail(), &head).lsn;
-        }
+        let lsn = self.turn_over((range, Turn::Arrived), |mut knowledge| {
+            let mut lsn = Lsn::default();
+            for (span, gain) in gain.iter() {
+                knowledge.raise(span, gain);
+                let head = Head::Ingested { span: span.clone(), gain: gain.clone() };
+                lsn = self.log.append_head(self.log.lock_tail(), &head).lsn;
+            }
+            lsn
+        });
         assert!(lsn > stored.lsn, "rows are ingested with no knowledge");
         Ok(lsn)
     }

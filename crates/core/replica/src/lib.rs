@@ -51,6 +51,7 @@ mod notes;
 mod numbering;
 mod open_key;
 mod own_room;
+mod pairing;
 mod publish;
 mod receipts;
 mod recover;
@@ -71,6 +72,7 @@ mod upgrade;
 mod vouchers;
 mod waiters;
 mod watched_units;
+mod witness;
 mod write_back;
 
 use std::ops::RangeInclusive;
@@ -93,7 +95,6 @@ pub use health::Event;
 pub use history::{Origin, Published, Record, Source, Weighed};
 pub use hold::WriteHold;
 pub use indexes::{IndexEntry, IndexView, Indexer, MakeIndexer, Seek, TERM_BYTES_MAX};
-pub use ingest::Ingestion;
 pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Excerpt, Sample};
 pub use last_writes::Serial;
 pub use listing::{KeyPage, Listed, ListedKey};
@@ -114,6 +115,7 @@ pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, SortedFiles, S
 pub use stow::Lot;
 pub use unsent::RemovalNames;
 pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
+pub use witness::{WriteWitness, witness_writes};
 
 /// A stretch of whole ring positions, such as a map range.
 pub type Positions = RangeInclusive<Position>;

@@ -181,12 +181,11 @@ impl Replica {
     pub fn kept_of(&self, value: &LostValue, now: Now) -> Result<Kept, Refusal> {
         let found = self.execute(&[&value.key], Access::Relay, now, |keys, _| {
             let place = Border::at(value.position(), &value.key, &value.unit);
+            let known = self.knowledge_of_locked(&Border::around_key(value.position(), &value.key));
             match value.version_in(keys[0].unit(&value.unit)) {
                 Some(version) if version.is_lost() => Kept::StandIn,
                 Some(version) => Kept::Payload(version.payload.clone()),
-                None if self.latest(&Border::around_key(value.position(), &value.key)).0.at(&place).has(value.dot) => {
-                    Kept::Gone
-                }
+                None if known.at(&place).has(value.dot) => Kept::Gone,
                 None => Kept::Unseen,
             }
         });

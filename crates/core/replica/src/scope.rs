@@ -12,6 +12,7 @@ use crate::cache::shard::Shard;
 use crate::closings::ClosingIndex;
 use crate::log::entry::{Head, WrittenRange};
 use crate::log::tail::Rises;
+use crate::pairing::Turn;
 use crate::{Access, Lsn, Note, Positions, Refusal, Replica};
 
 /// The note with the actor and the spans that it serves.
@@ -27,6 +28,8 @@ pub(crate) struct Layout {
     held_back: Spans,
     /// The dropped ranges whose rows the store may still have, each with the epoch that deletes them.
     pub dropped: Vec<(Positions, Epoch)>,
+    /// The range whose rows are being [ingested](Replica::ingest), and whose knowledge has yet to rise.
+    pub arriving: Option<Positions>,
     pub closings: ClosingIndex,
 }
 
@@ -46,6 +49,7 @@ impl Layout {
             served: Vec::new(),
             held_back: Spans::new(),
             dropped: Vec::new(),
+            arriving: None,
             closings: ClosingIndex::default(),
         }
     }
@@ -63,9 +67,14 @@ impl Layout {
         Some(Served { actor: self.actor, index, range, round: *round, closings: self.closings.of_key(position, key) })
     }
 
-    /// Whether the store's rows at this position are left over from before a drop.
+    /// Whether the store's rows at this position are left over from before a drop, or ahead of their knowledge.
     pub fn hides(&self, position: Position, stored: Epoch) -> bool {
         self.dropped.iter().any(|(range, epoch)| *epoch > stored && range.contains(&position))
+            || self.arriving.as_ref().is_some_and(|range| range.contains(&position))
+    }
+
+    pub fn serves_any(&self, range: &Positions) -> bool {
+        self.rounds_over(&Border::around(range.clone())).next().is_some()
     }
 
     fn served_spans(&self) -> Spans {
@@ -238,22 +247,16 @@ impl Replica {
         let span = Border::around(positions.clone());
         let _merges_paused = self.span_lock.lock(&span);
         notes.extend(self.unstage(&span));
-        self.cache.sift(&positions);
-        let mut shards = self.cache.lock_all();
-        assert!(shards[0].ledger.layout.rounds_over(&span).next().is_none(), "a served range is dropped");
-        self.forget(&mut shards, &positions);
-        let mut knowledge = self.lock_knowledge();
-        knowledge.set(span, Vector::default());
-        let mut unstored_notes = self.notes.lock();
-        let lsn = self
-            .log
-            .append_head(self.log.lock_tail(), &Head::Drop { positions: positions.clone(), notes: notes.clone() })
-            .lsn;
-        unstored_notes.record(notes, lsn);
-        drop((unstored_notes, knowledge));
-        self.forget_homed(&Border::around(positions.clone()));
-        self.forget_lost(&positions)?;
-        Ok(lsn)
+        self.turn_over((&positions, Turn::Dropped), |mut knowledge| {
+            knowledge.set(span.clone(), Vector::default());
+            let mut unstored_notes = self.notes.lock();
+            let head = Head::Drop { positions: positions.clone(), notes: notes.clone() };
+            let lsn = self.log.append_head(self.log.lock_tail(), &head).lsn;
+            unstored_notes.record(notes, lsn);
+            drop((unstored_notes, knowledge));
+            self.forget_homed(&span);
+            self.forget_lost(&positions).map(|()| lsn)
+        })
     }
 
     /// Whether the store still has rows in the span from before a drop.
@@ -261,16 +264,6 @@ impl Replica {
         let stored = self.cache.stored_epoch();
         let is_unstored = |(range, deleted_in): &(Positions, Epoch)| *deleted_in > stored && meets(range, span);
         self.cache.lock(Position(0)).ledger.layout.dropped.iter().any(is_unstored)
-    }
-
-    /// Takes a sifted range's keys out of the cache, and hides its rows until the next batch has deleted them.
-    pub(crate) fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
-        let (epoch, stored) = (shards[0].ledger.epoch, self.cache.stored_epoch());
-        change_layout(shards, |layout| {
-            layout.dropped.retain(|(_, deleted_in)| *deleted_in > stored);
-            layout.dropped.push((positions.clone(), epoch));
-        });
-        self.cache.forget(shards, positions);
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use cellmesh_crdt::{Blob, Border, KeyDelta, Knowledge, Part, Position, Span, Unit, Vector, Version};
+use cellmesh_crdt::{Blob, Border, KeyDelta, Knowledge, Part, Position, RING, Span, Unit, Vector, Version};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -254,6 +254,15 @@ impl Replica {
         let stored = self.stored.lock().clone();
         self.health.check_readable()?;
         Ok(self.snapshot_of(stored))
+    }
+
+    /// A [snapshot](Self::snapshot) of the ring, to hand all over. On a disk that takes no writes it may lie before a drop.
+    pub fn snapshot_to_hand_over(&self) -> Result<Snapshot, Refusal> {
+        self.snapshot(&RING).or_else(|_| {
+            self.bridge_to_store();
+            let stored = self.stored.lock().clone();
+            self.health.check_readable().map(|()| self.snapshot_of(stored))
+        })
     }
 
     pub(crate) fn snapshot_of(&self, stored: Arc<Stored>) -> Snapshot {

@@ -652,6 +652,11 @@ impl LinkSync {
         self.syncs(span) && !self.inbox.lock().withheld.overlaps(span)
     }
 
+    /// Whether the peer takes frames for all of the span.
+    pub fn is_wanted(&self, span: &Span) -> bool {
+        self.peer.lock().wanted.gaps(span).next().is_none()
+    }
+
     /// Whether it leads from a field cell to the core.
     pub fn is_uplink(&self) -> bool {
         self.config.shares_line

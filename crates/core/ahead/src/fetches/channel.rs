@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
+use cellmesh_crdt::protocol::V9;
+use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Span, Vector, probe};
 use cellmesh_sync::fetch::{self, Carried};
 use cellmesh_sync::{Error, Malformed};
 
@@ -62,6 +63,13 @@ pub(crate) struct Fetcher {
     answer_bytes: [usize; 2],
     responder: Responder,
     pub gifts: Gifts,
+}
+
+/// Whether the peer may be a depot of release 0.8.0 that is being filled there. Its answer may then lack all that the fill
+/// brings, and claim to know it. Its frames are right, and it wants frames itself only once its fill is over.
+fn may_show_emptied(key: &Span, peer: &Neighbor, ahead: &ReadAhead) -> bool {
+    let is_depot = peer.link.is_in_core() || peer.link.is_uplink();
+    is_depot && !ahead.overlay.replica.allows(V9) && !peer.link.is_wanted(key)
 }
 
 impl Fetcher {
@@ -285,7 +293,7 @@ impl Fetcher {
             && let Some(bytes) = waited_for.serve(|item| {
                 *keys_left -= 1;
                 let said = match item {
-                    Item::Ask(key) => self.make_ask(key, ahead, now),
+                    Item::Ask(key) => self.make_ask(key, to, ahead, now),
                     Item::Answer(request) if self.owed.get(&request.key) == Some(&true) => {
                         self.queue_background(Request { claim: Claim::GIVEN_UP, ..request }, None);
                         return 0;
@@ -307,7 +315,7 @@ impl Fetcher {
             && let Some(key) = self.background_asks.pop_front()
         {
             *keys_left -= 1;
-            keys.extend(self.make_ask(key, ahead, now));
+            keys.extend(self.make_ask(key, to, ahead, now));
         }
         let earned_by = now.uptime + to.link.backlog_time().clamp(*ADVANCE.start(), *ADVANCE.end());
         while room_bytes > ROOM_KEPT_BYTES
@@ -338,14 +346,13 @@ impl Fetcher {
     }
 
     /// None if the fetch has ended while it was queued.
-    fn make_ask(&mut self, key: Blob, ahead: &ReadAhead, now: Now) -> Option<Said> {
-        let Ask { need, claim, as_frames } = self.asked.get(&key)?;
-        let (digest, base) = match (!as_frames).then(|| ahead.overlay.look(&key, now)).flatten() {
+    fn make_ask(&mut self, key: Blob, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
+        let Ask { need, claim, as_frames } = self.asked.get_mut(&key)?;
+        let span = Border::around_key(Position::of(&key), &key);
+        *as_frames |= may_show_emptied(&span, to, ahead);
+        let (digest, base) = match (!*as_frames).then(|| ahead.overlay.look(&key, now)).flatten() {
             Some(mine) => (Some(mine.digest().to_le_bytes()), mine.frame.upto),
-            None => {
-                let span = Border::around_key(Position::of(&key), &key);
-                (None, ahead.overlay.replica.latest(&span).0.least(&span))
-            }
+            None => (None, ahead.overlay.replica.latest(&span).0.least(&span)),
         };
         Some(Said {
             note: Note::Ask { digest, claim: *claim },
@@ -356,5 +363,57 @@ impl Fetcher {
     /// None if the key goes as frames, or was answered while it was queued.
     fn make_answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
         self.owed.contains_key(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, RING, Spans, Tier};
+    use cellmesh_replica::Replica;
+    use cellmesh_replica::memory::MemoryDisk;
+    use cellmesh_sync::{Budget, LinkSync, Path};
+
+    use super::*;
+
+    fn link_to(peer: &str) -> LinkSync {
+        let config = cellmesh_sync::Config::between(Tier::Core, Tier::Core, cellmesh_sync::Pace::FIELD);
+        let link = LinkSync::new(&peer.into(), config, &Budget::new(1 << 24));
+        link.set_spans(Spans::from([RING.clone()]));
+        link
+    }
+
+    fn open(actor: u64) -> Replica {
+        let disk = MemoryDisk::default();
+        disk.keep_to_last_release();
+        disk.open(cellmesh_replica::Config::default(), Actor(actor)).unwrap()
+    }
+
+    fn asks_for_frames(link: &LinkSync, ahead: &ReadAhead) -> bool {
+        let (key, mut fetcher, (silence, pause_max, delay)) =
+            (Blob::new(b"key"), Fetcher::default(), Default::default());
+        let to = Neighbor { id: 1, link, path: Path::default(), silence, pause_max, delay };
+        fetcher.ask(&key, Ask { need: Vector::default(), claim: Claim::Alone(0), as_frames: false });
+        matches!(fetcher.make_ask(key, &to, ahead, Now::default()).unwrap().note, Note::Ask { digest: None, .. })
+    }
+
+    #[test]
+    fn until_the_upgrade_is_finished_a_home_that_is_being_filled_is_asked_only_for_frames() {
+        let (ahead, joiner, all) =
+            (ReadAhead::new(Default::default(), open(1).into()), open(2), Spans::from([RING.clone()]));
+        let [to_joiner, from_joiner] = ["joiner", "asker"].map(link_to);
+        let hear_the_joiner = || {
+            joiner.settle().unwrap();
+            let step = from_joiner.poll_receive(&joiner, Now::default()).unwrap();
+            step.messages.iter().for_each(|(_, message)| _ = to_joiner.handle_message(message).unwrap());
+        };
+        joiner.reserve_for_fills(&all);
+        joiner.set_accepted(all.clone());
+        hear_the_joiner();
+        assert!(asks_for_frames(&to_joiner, &ahead));
+        joiner.release_reserved(&all);
+        hear_the_joiner();
+        assert!(!asks_for_frames(&to_joiner, &ahead));
+        ahead.overlay.replica.allow_format(V9).unwrap();
+        assert!(!asks_for_frames(&link_to("joiner"), &ahead));
     }
 }

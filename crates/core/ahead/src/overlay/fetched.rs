@@ -33,7 +33,7 @@ impl Fetched {
     /// All of a key, unless it is large, weighs more than this, has lost a payload, or the knowledge changes inside it.
     pub fn of(name: &Blob, key: &mut dyn Key, replica: &Replica, weight_max: usize) -> Option<Self> {
         let span = Border::around_key(Position::of(name), name);
-        if replica.latest(&span).0.pieces(&span).len() > 1 {
+        if replica.knowledge_of_locked(&span).pieces(&span).len() > 1 {
             return None;
         }
         let (mut units, mut weight) = (Vec::new(), 0);
@@ -76,7 +76,8 @@ impl Fetched {
     /// A frame with just the items in which the key may differ, so that the others are not passed on to every peer.
     pub fn changes_to(&self, local: &mut dyn Key) -> Frame {
         let Frame { span, upto, .. } = &self.frame;
-        let (base, mut units) = (local.seen().meet(upto), BTreeMap::new());
+        // The payloads under its own base may be left out, and the key may have been dropped since it covered that.
+        let (base, mut units) = (local.seen().join(&self.frame.base).meet(upto), BTreeMap::new());
         units.extend(self.delta().units.iter().map(|unit| (unit.name.clone(), unit.clone())));
         local.scan(&[], &mut |mine| {
             let listed = units.entry(mine.name.clone()).or_insert_with(|| Unit::named(mine.name.clone()));

@@ -55,6 +55,11 @@ impl Bundle {
         Self { positions, sieve, rows: Arc::new(rows), payloads, lsn: Lsn::default(), epoch: 0 }
     }
 
+    /// Whether the store has it. The store may then also have later changes to its keys, which have left the cache.
+    pub fn is_stored(&self, stored: Epoch) -> bool {
+        self.epoch <= stored
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let payloads = self.payloads.iter().map(|(row, it)| row.len() + it.as_ref().map_or(0, |it| it.payload.len()));
         size_of_val(&*self.sieve) + self.rows.memory_bytes() + size_of_val(&self.payloads[..]) + payloads.sum::<usize>()

@@ -46,6 +46,7 @@ use crate::scope::Layout;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Store};
 use crate::stow::Stowage;
+use crate::witness::Interludes;
 use crate::{Config, LargeKeys, Lsn, Positions, Readers};
 
 /// The number of a stretch of the log that goes to the store as one batch.
@@ -92,6 +93,7 @@ pub(crate) struct Cache {
     pub bundles: Bundles,
     pub stowage: Stowage,
     pub long_holds: LongHolds,
+    pub interludes: Interludes,
     budget_bytes: AtomicUsize,
     /// What commands and buffers have taken, which comes out of the budget.
     lent_bytes: AtomicUsize,
@@ -115,6 +117,7 @@ impl Cache {
             bundles: Bundles::default(),
             stowage: Stowage::default(),
             long_holds: LongHolds::default(),
+            interludes: Interludes::default(),
             lent_bytes: AtomicUsize::new(0),
             budget_bytes: config.cache_bytes.into(),
             report_bytes: config.cache_bytes / count / 32,
@@ -197,6 +200,11 @@ impl Cache {
         }
     }
 
+    /// Whether anyone holds a position's shard.
+    pub fn is_locked(&self, position: Position) -> bool {
+        self.shards[self.index(position)].is_locked()
+    }
+
     /// Moves a position to its annex, unless another needs the place or either shard is busy.
     fn move_to_annex(&self, position: Position) {
         let [ordinary, annex] = self.annexes.choices(position);
@@ -277,6 +285,7 @@ impl Cache {
 
     /// Locks the shards of these positions.
     pub fn lock_many(&self, positions: impl Iterator<Item = Position> + Clone) -> LockedShards<'_> {
+        self.interludes.allow(None);
         loop {
             let indexes = positions.clone().map(|position| self.index(position)).sorted_unstable();
             // Whoever takes many is a merge, which mostly waits for another, and for longer than spinning is worth.
@@ -297,6 +306,7 @@ impl Cache {
 
     /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
     pub fn lock_all(&self) -> Vec<MutexGuard<'_, Shard>> {
+        self.interludes.allow(None);
         let mut held = Vec::with_capacity(self.shards.len());
         let mut restarts = 0;
         while let Some(shard) = self.shards.get(held.len()) {
@@ -315,6 +325,7 @@ impl Cache {
 
     /// The rows of the keys that changed in the epoch that was last ended.
     pub fn write_cut(&self) -> Batch {
+        self.interludes.allow(None);
         let ended = lock_shard(&self.shards[0]).ledger.epoch - 1;
         let mut batch = self.bundles.batch_of(ended);
         for shard in &self.shards {
@@ -329,7 +340,9 @@ impl Cache {
 
     /// Notes that the store has the epoch that was last ended, and evicts what that sets free.
     pub fn cut_is_stored(&self) {
+        self.interludes.allow(None);
         let stored = self.stored_epoch.fetch_add(1, Ordering::Release) + 1;
+        self.interludes.allow(None);
         self.adjust_bytes(self.bundles.forget_stored(stored), 0);
         for shard in &self.shards {
             lock_shard(shard).cut_is_stored(self);
@@ -346,10 +359,12 @@ impl Cache {
 
     /// Does the long part of forgetting a range, which is a walk over the whole cache, with one shard locked at a time.
     pub fn sift(&self, positions: &Positions) {
+        self.interludes.allow(Some(positions));
         for shard in &self.shards {
             // They are freed once the shard is unlocked.
             let _evicted = lock_shard(shard).sift(self, positions);
         }
+        self.interludes.allow(Some(positions));
     }
 
     /// Forgets every key in a range that has just been [sifted](Self::sift), changed or not. These must be all the shards.

@@ -1,5 +1,7 @@
 //! Finding out whether a command would wait for the disk, and reading what it needs with no lock held.
 
+use std::sync::Arc;
+
 use cellmesh_crdt::{Blob, KeyDelta, Position};
 
 use super::entry::Entry;
@@ -101,7 +103,7 @@ impl Cache {
     }
 
     fn preload_head(&self, position: Position, key: &[u8], loan: &Loan) {
-        let stored = self.stored_epoch();
+        let (stored, layout) = (self.stored_epoch(), self.lock(position).ledger.layout.clone());
         let mut entry = Box::new(Entry::absent(position, key));
         if entry.load_raw(&self.backing).is_err()
             || (loan.grow_to_read(entry.unread_bytes()).is_ok() && entry.complete(&self.backing).is_err())
@@ -111,7 +113,8 @@ impl Cache {
         let mut shard = self.lock(position);
         // A key that has changed meanwhile is still here or in a bundle, or else a later epoch has been stored.
         let is_unchanged = shard.find(position, key).is_none() && self.bundles.find(position, key).is_none();
-        let is_current = is_unchanged && self.stored_epoch() == stored;
+        // An ingestion ends no epoch, but changes the layout.
+        let is_current = is_unchanged && self.stored_epoch() == stored && Arc::ptr_eq(&shard.ledger.layout, &layout);
         if is_current && !shard.ledger.layout.hides(position, stored) {
             shard.put_back(entry);
         }

@@ -248,7 +248,8 @@ impl Shard {
                 // A bundle goes only after its epoch counts as stored.
                 let (bundle, stored) = (cache.bundles.find(position, key), cache.stored_epoch());
                 let mut entry = Box::new(Entry::absent(position, key));
-                match (bundle, head.filter(|head| head.stored_in == stored)) {
+                match (bundle.filter(|bundle| !bundle.is_stored(stored)), head.filter(|head| head.stored_in == stored))
+                {
                     _ if self.ledger.layout.hides(position, stored) => {}
                     (Some(bundle), _) => entry.take_from(&cache.backing, &bundle)?,
                     (_, Some(head)) => head.row.iter().try_for_each(|row| entry.take_head(&cache.backing, row))?,

@@ -9,9 +9,10 @@ use cellmesh_crdt::{Border, Knowledge, Now, Position, Span, Spans, probe, withou
 
 pub use self::sink::{RowSink, SinkError};
 pub use self::source::{RowChunk, RowSource};
+use crate::ingest::Ingestion;
 use crate::store::row::RowCodec;
 use crate::store::row::raw::{RawVersion, RowReader};
-use crate::{Excerpt, Ingestion, Lsn, Positions, Refusal, Replica};
+use crate::{Excerpt, Lsn, Positions, Refusal, Replica};
 
 /// The positions that lie wholly in a span.
 pub fn whole_positions_in(span: &Span) -> Option<Positions> {
@@ -110,10 +111,6 @@ impl Replica {
         }
         probe!("a piece is filled");
         self.pass_time(time_ms, now);
-        let lsn = self.ingest(Ingestion { files, gain, marks })?;
-        // The cell's own upkeep may have found keys absent.
-        self.cache.sift(&positions);
-        self.cache.forget(&mut self.cache.lock_all(), &positions);
-        Ok(lsn)
+        Ok(self.ingest(&positions, Ingestion { files, gain, marks })?)
     }
 }

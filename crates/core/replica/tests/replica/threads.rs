@@ -1,11 +1,14 @@
 //! Commands, merges and every step at once, on real threads.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::{Actor, Frame, Key, Position, RING, Unit};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Config};
 
-use crate::support::{Cell, NOW, frame_of};
+use crate::support::{Cell, NOW, frame_of, tiny};
 
 const WRITERS: u64 = 3;
 const WRITES: u64 = 3000;
@@ -162,4 +165,19 @@ fn a_merge_past_the_cache_hides_no_write_that_is_made_beside_it() {
     });
     let total: u64 = (0..KEYS).flat_map(|key| receiver.units(&key.to_string())).map(|unit| count(&unit)).sum();
     assert_eq!(total, written + KEYS * ROUNDS);
+}
+
+#[test]
+fn a_key_that_is_evicted_at_the_end_of_a_write_back_does_not_go_back_to_its_bundle() {
+    let (sender, receiver) = (Cell::new(1), Cell::open(MemoryDisk::default(), Config { cache_bytes: 1, ..tiny() }, 2));
+    sender.write("k", |key| increment(key, b""));
+    receiver.merge_all(&Vec::from_iter(sender.frames().into_iter().map(|it| Frame { swept: true, ..it })));
+    receiver.write("k", |key| increment(key, b""));
+    let replica = Arc::new(receiver.replica);
+    replica.run_between_steps(|replica, _| {
+        let read = |name: &[u8]| replica.execute(&[name], Access::Read, NOW, |keys, _| keys[0].unit(b"").map(count));
+        (0..20).for_each(|other| drop(read(&[other])));
+        assert_eq!(read(b"k").unwrap().value, Some(2));
+    });
+    assert!(replica.write_back().unwrap());
 }
