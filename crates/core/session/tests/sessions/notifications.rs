@@ -123,19 +123,12 @@ fn each_change_is_heard_once_while_its_slot_moves_in_or_away() {
     assert_eq!(listeners.map(|listener| heard(&mut world, listener)), ["del"; 4]);
 }
 
-#[test]
-fn a_subscriber_is_closed_if_a_change_that_it_has_not_heard_came_to_its_next_home_in_a_fill() {
-    let mut world = World::new();
-    let homes = world.homes("k");
-    let heir = core_besides(homes);
-    let listener = world.connect(heir);
-    world.run(listener, WATCH);
-    world.run_at(homes[1], "SET k 1");
-    let (giver, leaver) = if heard(&mut world, listener).is_empty() { (homes[1], homes[0]) } else { homes.into() };
-    world.run_at(giver, "SET k 2");
-    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: leaver.into(), to: heir.into() }).unwrap();
+/// The heir has not written back since its fill.
+pub fn move_by_a_fill(world: &mut World, key: &str, [giver, leaver, heir]: [&'static str; 3]) {
+    world.map.apply(&Change::Move { slot: world.slot_of(key), from: leaver.into(), to: heir.into() }).unwrap();
 
-    let (positions, [from, to]) = (Position::of(b"k").tag_range(), [giver, heir].map(|it| world[it].replica.clone()));
+    let (positions, [from, to]) =
+        (Position::of(key.as_bytes()).tag_range(), [giver, heir].map(|it| world[it].replica.clone()));
     let span = Border::around(positions.clone());
     to.set_accepted(Default::default());
     to.reserve_for_fills(&[span.clone()].into_iter().collect());
@@ -148,6 +141,19 @@ fn a_subscriber_is_closed_if_a_change_that_it_has_not_heard_came_to_its_next_hom
 
     world.activate_all();
     [giver, leaver, heir].into_iter().for_each(|cell| world.tell_map(cell));
+}
+
+#[test]
+fn a_subscriber_is_closed_if_a_change_that_it_has_not_heard_came_to_its_next_home_in_a_fill() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let heir = core_besides(homes);
+    let listener = world.connect(heir);
+    world.run(listener, WATCH);
+    world.run_at(homes[1], "SET k 1");
+    let (giver, leaver) = if heard(&mut world, listener).is_empty() { (homes[1], homes[0]) } else { homes.into() };
+    world.run_at(giver, "SET k 2");
+    move_by_a_fill(&mut world, "k", [giver, leaver, heir]);
     assert_eq!((&*heard(&mut world, listener), world.is_closed(listener)), ("-ERR", true));
 }
 
