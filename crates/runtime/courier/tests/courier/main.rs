@@ -1,12 +1,13 @@
 //! Courier files between replicas in memory.
 #![allow(clippy::unwrap_used)]
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames, unstored};
-use cellmesh_crdt::{Actor, Frame, Knowledge, Now, Position, RING, Spans, overlap};
+use cellmesh_crdt::{Actor, Frame, Key, Knowledge, Now, Position, RING, Spans, overlap};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Access, Config, JournalLimits, Replica, Source, TokenId, Verdict};
+use cellmesh_replica::{Access, Config, JournalLimits, Notes, Replica, Source, TokenId, Verdict};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use rand::rngs::StdRng;
@@ -52,7 +53,7 @@ impl Cell {
         self.0.settle().unwrap();
         let label = Label::new("ship".into(), "ship".into(), [7; 32], self.0.format_version());
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
-        let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
+        let (snapshot, spans) = (self.0.snapshot_to_hand_over().unwrap(), whole_ring());
         chunks(&self.0, &snapshot, (&spans, theirs), SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
         let latest = unstored(&self.0, &snapshot, &spans, &self.0.published().knowledge).unwrap();
         latest.iter().for_each(|chunk| writer.write(chunk).unwrap());
@@ -151,6 +152,51 @@ fn a_file_has_the_writes_and_removals_that_a_full_disk_keeps_out_of_the_store() 
     depot.unpack(&file).unwrap();
     let replies = ["SCARD crew", "HLEN gone", "GET stock"].map(|line| depot.run(line));
     assert_eq!(replies, [Reply::Integer(1), Reply::Integer(2), Reply::bulk("7")]);
+}
+
+#[test]
+fn a_full_disks_removal_of_many_counts_spares_the_others() {
+    let (disk, depot) = (MemoryDisk::default(), Cell::new(2));
+    let ship = Cell::on(&disk, 1);
+    let today = Vec::from_iter((0..9).map(|number| format!(r#""n{number}":0"#))).join(",");
+    depot.run(&format!(r#"JSON.SET tally $ {{"total":0,"today":{{{today}}}}}"#));
+    depot.run("JSON.NUMINCRBY tally $.total 1000");
+    depot.run("JSON.NUMINCRBY tally $.today.* 1");
+    ship.unpack(&depot.pack()).unwrap();
+    ship.0.write_back().unwrap();
+    ship.run("JSON.DEL tally $.today");
+    ship.0.settle().unwrap();
+    disk.set_fault(Fault::Full);
+    depot.unpack(&ship.pack()).unwrap();
+    assert_eq!(depot.run("JSON.GET tally"), Reply::bulk(r#"{"total":1000}"#));
+    let saved = |cell: &Cell| {
+        let units = |keys: &mut [&mut dyn Key], _: &mut Notes| {
+            let mut units = Vec::new();
+            keys[0].scan(b"", &mut |unit| {
+                units.push(unit.clone());
+                ControlFlow::Continue(())
+            });
+            units
+        };
+        cell.0.execute(&[b"tally"], Access::Read, NOW, units).unwrap().value
+    };
+    assert_eq!(saved(&depot), saved(&ship));
+}
+
+#[test]
+fn a_disk_that_is_full_right_after_a_drop_still_packs_the_rest() {
+    let (disk, depot, gone) = (MemoryDisk::default(), Cell::new(2), Position::of(b"gone"));
+    let ship = Cell::on(&disk, 1);
+    ship.run("MSET gone 1 kept 1");
+    ship.0.write_back().unwrap();
+    ship.run("INCR kept");
+    ship.0.set_served(Vec::new());
+    ship.0.drop_range(gone..=gone, Vec::new()).unwrap();
+    ship.0.settle().unwrap();
+    disk.set_fault(Fault::Full);
+    assert!(ship.0.snapshot(&RING).is_err());
+    depot.unpack(&ship.pack()).unwrap();
+    assert_eq!(depot.run("GET kept"), Reply::bulk("2"));
 }
 
 #[test]

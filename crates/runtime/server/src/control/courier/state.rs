@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use cellmesh_courier::{Chunk, Limits, Writer, chunks, unstored};
-use cellmesh_crdt::{Knowledge, Now, RING, Spans};
+use cellmesh_crdt::{Knowledge, Now, Spans, without};
 use cellmesh_replica::{Replica, Snapshot};
 
 pub(crate) struct State<'a> {
@@ -24,7 +24,9 @@ impl<'a> State<'a> {
         _ = replica.settle();
         replica.publish();
         let saved = replica.published().knowledge;
-        let snapshot = replica.snapshot(&RING)?;
+        let snapshot = replica.snapshot_to_hand_over()?;
+        // What the cell has dropped since is no longer its to hand over.
+        let spans = without(&spans, &without(&snapshot.knowledge().spans(), &replica.published().knowledge.spans()));
         let latest = unstored(replica, &snapshot, &spans, &saved)?;
         let mut packed = (**snapshot.knowledge()).clone();
         latest.iter().for_each(|chunk| packed.raise(&chunk.span, chunk.known()));
