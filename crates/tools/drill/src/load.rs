@@ -66,6 +66,13 @@ pub struct Tally {
     pub wrong: Findings,
 }
 
+/// No replica may refuse a check.
+impl From<crate::check::Faults> for Tally {
+    fn from(faults: crate::check::Faults) -> Self {
+        Self { wrong: faults.wrong, forbidden_refusals: faults.refused, ..Self::default() }
+    }
+}
+
 impl Tally {
     /// Those of all its requests.
     pub fn latencies(&self) -> Latencies {

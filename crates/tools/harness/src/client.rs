@@ -122,7 +122,7 @@ impl Replies {
                 self.unparsed.reserve(READ_BYTES.max(self.unparsed.len()));
             }
             let count = self.reader.read_buf(&mut self.unparsed).await.context("the connection broke")?;
-            ensure!(count > 0, "the server closed the connection");
+            ensure!(count > 0, std::io::Error::other("the server closed the connection"));
         }
     }
 

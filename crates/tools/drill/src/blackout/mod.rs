@@ -123,6 +123,7 @@ impl Drill {
             self.announce(&format!("{} batches broke off, and were read again", checked.repeated_batches));
         }
         checked
+            .faults
             .wrong
             .absorb(held::check_at_fields(&self.cells, self.options.dark_cells(), self.options.held_keys()).await?);
 
@@ -134,7 +135,7 @@ impl Drill {
         let link_bytes: u64 = links.iter().map(|link| both_ways(link.carried)).sum();
         let busiest_bytes = links.iter().map(|link| link.floor.sent_bytes.max(link.floor.received_bytes)).max();
         let (calm_latency, merging_latency) = (Tiers::of(&calm), Tiers::of(&merge.foreground));
-        let mut total = Tally { wrong: checked.wrong, ..Tally::default() };
+        let mut total = Tally::from(checked.faults);
         [seeding, calm, backlog, linked, merge.foreground]
             .into_iter()
             .flatten()
@@ -200,7 +201,7 @@ impl Drill {
             self.cap_links().await?;
         }
         let mut seeding = self.finish(self.start_seeding()).await?;
-        seeding[0].wrong.absorb(self.checker.check_everything(self.options.patience).await?.wrong);
+        seeding[0].absorb(self.checker.check_everything(self.options.patience).await?.faults.into());
         self.oracle.note_settled();
         // Reads count as calm only once the cells have heard that this first backlog is over.
         self.cells.cluster.wait_until_caught_up().await?;

@@ -1,5 +1,6 @@
 //! Holds what the replicas store against an oracle: at the end, and while they merge.
 
+mod faults;
 mod floor;
 mod replicas;
 mod watch;
@@ -7,6 +8,7 @@ mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::faults::Faults;
 pub use self::floor::floor;
 pub use self::watch::{Targets, take_sample};
 use crate::cells::Cells;

@@ -7,14 +7,14 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Client, Findings};
+use cellmesh_harness::Client;
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::Checker;
+use super::{Checker, Faults};
 use crate::mix::{BATCH_KEYS, Contents, Key, Tag, read_keys};
 use crate::oracle::{Moment, Reader};
 
@@ -41,7 +41,8 @@ pub struct Checked {
     pub exact_items: usize,
     /// The batches that broke off, and were read again.
     pub repeated_batches: usize,
-    pub wrong: Findings,
+    pub faults: Faults,
+    /// Those with a fault of either kind.
     pub wrong_keys: Vec<Key>,
 }
 
@@ -96,7 +97,7 @@ impl Checker {
             self.cells.progress.set_message(format!("{} keys are not right yet", checked.wrong_keys.len()));
             sleep(RETRY_PAUSE).await;
             let again = self.check_keys(&checked.wrong_keys).await?;
-            (checked.wrong, checked.wrong_keys) = (again.wrong, again.wrong_keys);
+            (checked.faults, checked.wrong_keys) = (again.faults, again.wrong_keys);
         }
         Ok(checked)
     }
@@ -120,7 +121,7 @@ impl Checker {
             total.items += share.items;
             total.repeated_batches += share.repeated_batches;
             total.exact_items += share.exact_items;
-            total.wrong.absorb(share.wrong);
+            total.faults.absorb(share.faults);
             total.wrong_keys.extend(share.wrong_keys);
         }
         Ok(total)
@@ -174,7 +175,7 @@ impl Checker {
         checked.replica_reads += replicas.len();
         checked.items += expected.item_count();
         checked.exact_items += expected.exact_count();
-        let wrong_before = checked.wrong.count;
+        let wrong_before = checked.faults.count();
         let mut first_legal = None;
         for (name, contents) in replicas {
             let verdict = contents.and_then(|contents| {
@@ -184,10 +185,10 @@ impl Checker {
                 Ok(())
             });
             if let Err(fault) = verdict {
-                checked.wrong.add(format_args!("at {name}: {fault:#}"));
+                checked.faults.add(name, &fault);
             }
         }
-        if checked.wrong.count > wrong_before {
+        if checked.faults.count() > wrong_before {
             checked.wrong_keys.push(key);
         }
     }

@@ -123,12 +123,14 @@ impl Key {
     }
 }
 
-/// Reads each of `keys` whole. The inner error is a reply that makes no sense.
+/// Reads each of `keys` whole. The inner error is an error reply, or one that makes no sense.
 pub async fn read_keys(client: &mut Client, keys: &[Key]) -> Result<Vec<Result<Contents>>> {
     let reads: Vec<_> = keys.iter().map(Key::whole_reads).collect();
     let mut replies = client.pipeline(&reads.concat()).await?.into_iter();
     let contents = |(key, reads): (&Key, &Vec<_>)| {
-        key.contents(&replies.by_ref().take(reads.len()).collect_vec()).with_context(|| key.to_string())
+        let own = replies.by_ref().take(reads.len()).collect_vec();
+        let own: Result<Vec<_>> = own.into_iter().map(Reply::accepted).collect();
+        own.and_then(|own| key.contents(&own)).with_context(|| key.to_string())
     };
     Ok(keys.iter().zip(&reads).map(contents).collect())
 }

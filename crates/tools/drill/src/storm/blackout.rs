@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::Host;
 use super::load::{Demand, PEAK};
 use super::part::{Merge, dark_tags};
-use super::report::CellMerge;
+use super::report::{CellMerge, Check};
 use crate::mix::{Mix, Tag};
 use crate::reshape;
 use crate::traffic::Running;
@@ -50,12 +50,13 @@ impl Host {
 
         let (mut wrong, mut merges) = (Findings::default(), Vec::new());
         let checked = self.check_hot_reads(&hot_reads.into_inner(), &mut wrong).await?;
+        self.report_check(Check::HotCounter, 0, checked, std::mem::take(&mut wrong).into()).await?;
         for merged in merged {
             merges.push(merged.judge(&mut wrong).await?);
         }
         let keep = |all: Vec<Vec<CellMerge>>| self.report.lock().merges = all.into_iter().flatten().collect();
         self.meeting.share(merges, keep).await?;
-        self.report_checks(0, checked, wrong).await?;
+        self.report_check(Check::Merges, 0, 0, wrong.into()).await?;
         self.settle().await
     }
 

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cellmesh_harness::{Client, Command, Findings, Reply, ReplyExt, command, wait_for};
+use cellmesh_harness::{Client, Command, Reply, ReplyExt, command, wait_for};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Host;
+use super::report::Check;
+use crate::check::Faults;
 use crate::mix::{BATCH_KEYS, Tag};
 use crate::traffic::{Errand, Running};
 
@@ -115,7 +117,7 @@ impl Host {
 
     /// Once writes have stopped, each group must get every saved entry, and a query must give what reading the keys does.
     pub(super) async fn check_features(&self) -> Result<()> {
-        let (patience, mut wrong, mut counts) = (self.layout.options.patience, Findings::default(), [0; 3]);
+        let (patience, mut faults, mut counts) = (self.layout.options.patience, Faults::default(), [0; 3]);
         for (region, log) in &self.logs {
             let is_all_given = || async {
                 let mut client = self.cells.connect(0).await?;
@@ -125,14 +127,14 @@ impl Host {
                 Ok(())
             };
             if let Err(fault) = wait_for("a log to be read", patience, is_all_given).await {
-                wrong.add(format_args!("{fault:#}"));
+                faults.add(self.cells.name(0), &fault);
             }
             counts[0] += log.saved.lock().len();
             counts[1] += log.given.lock().iter().duplicates().count();
             for cell in self.layout.cells_of(*region) {
                 match wait_for("a right query", patience, || self.check_query(cell)).await {
                     Ok(hits) => counts[2] += hits,
-                    Err(fault) => wrong.add(format_args!("at {}: {fault:#}", self.cells.name(cell))),
+                    Err(fault) => faults.add(self.cells.name(cell), &fault),
                 }
             }
         }
@@ -141,7 +143,7 @@ impl Host {
         self.note(format!(
             "the logs took {saved} entries, of which {repeated} were given twice; {hits} hits were checked"
         ));
-        self.report_checks(0, 0, wrong).await
+        self.report_check(Check::IndexesAndStreams, 0, 0, faults).await
     }
 
     /// Returns the number of hits.

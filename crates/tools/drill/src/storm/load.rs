@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::Host;
-use super::report::{LoadFigures, Period};
+use super::report::{Check, LoadFigures, Period};
 use super::stock::hot_increment;
 use super::usage::Meter;
 use crate::homes::Homes;
@@ -117,7 +117,7 @@ impl Host {
                         LoadFigures::of(&format!("{name} {passed}"), std::slice::from_ref(&period), self.layout.core);
                     self.announce(&figures);
                     for Tally { refusals, forbidden_refusals, wrong, .. } in &period.tallies {
-                        for findings in [refusals, forbidden_refusals, wrong] {
+                        for findings in [wrong, forbidden_refusals, refusals] {
                             let show =
                                 |example| self.announce(&format_args!("  {}, such as {example}", findings.counts()));
                             findings.examples.first().map(show);
@@ -188,7 +188,7 @@ impl Host {
             report.reads_checked += tally.reads_checked;
             report.refusals.absorb(tally.refusals);
             report.forbidden_refusals.absorb(tally.forbidden_refusals);
-            report.wrong_answers.absorb(tally.wrong);
+            report.add_check(Check::ReadsUnderLoad, tally.wrong.into());
         }
     }
 

@@ -40,9 +40,11 @@ use self::meeting::Meeting;
 pub use self::options::Options;
 use self::options::Step;
 use self::part::Part;
+use self::report::Check;
 pub use self::report::Report;
 use self::time_table::Finishes;
 use crate::cells::Cells;
+use crate::check::Faults;
 use crate::held;
 use crate::mix::{REGION_CELLS, SHELF_KEYS, Tag};
 use crate::traffic::Running;
@@ -92,8 +94,10 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
         return stopped.map_or(Ok(None), Err);
     }
     let report = host.report.into_inner();
-    let failures = [&report.wrong_answers, &report.forbidden_refusals, &report.broken_loads, &report.collapses];
-    let passed = stopped.is_none() && failures.iter().all(|findings| findings.count == 0);
+    let failures = [&report.forbidden_refusals, &report.broken_loads, &report.collapses];
+    let passed = stopped.is_none()
+        && failures.iter().all(|findings| findings.count == 0)
+        && report.checks.values().all(|faults| faults.count() == 0);
     Ok(Some(Report { passed, stopped: stopped.map(|failure| format!("{failure:#}")), ..report }))
 }
 
@@ -153,10 +157,10 @@ impl Host {
         self.balance("ON").await?;
         let _joiner = if has(Step::Join) { self.join(program).await? } else { None };
         if self.layout.regions > 0 {
-            let mut wrong = Findings::default();
-            let hot_total = self.check_stock(&mut wrong).await?;
+            let mut faults = Faults::default();
+            let hot_total = self.check_stock(&mut faults).await?;
             self.note(format!("the hot counter took {hot_total} increments"));
-            self.report_checks(0, 0, wrong).await?;
+            self.report_check(Check::SharedTag, 0, 0, faults).await?;
         }
         self.meeting.wait().await
     }
@@ -255,18 +259,21 @@ impl Host {
     /// Reads every key that the mix has written at every replica.
     async fn check_keys(&self) -> Result<()> {
         self.announce(&"Checking every changed key at every replica");
-        let (mut copies, mut repeated, mut wrong, start) = (0, 0, Findings::default(), Instant::now());
+        let (mut copies, mut repeated, start) = (0, 0, Instant::now());
+        let [mut changed, mut changed_again, mut held]: [Faults; 3] = Default::default();
         let (mut failed, mut failed_again) = (0, 0);
         for part in &self.parts {
             let checked = part.checker.check_everything(part.checker.patience).await?;
             let (dark, held_keys) = (part.dark_cells(&self.layout), part.held_keys(&self.layout));
             copies += checked.replica_reads as u64;
             repeated += checked.repeated_batches;
-            wrong.absorb(checked.wrong);
+            changed.absorb(checked.faults);
             // These keys fail the run in any case. Another look tells refusals from lost writes.
             failed += checked.wrong_keys.len();
-            failed_again += part.checker.check_keys(&checked.wrong_keys).await?.wrong_keys.len();
-            wrong.absorb(held::check_at_fields(&self.cells, dark, held_keys).await?);
+            let again = part.checker.check_keys(&checked.wrong_keys).await?;
+            failed_again += again.wrong_keys.len();
+            changed_again.absorb(again.faults);
+            held.wrong.absorb(held::check_at_fields(&self.cells, dark, held_keys).await?);
         }
         self.report_finishes("checking the keys", start).await?;
         let sum = |count: usize| self.meeting.share(count, |all| all.into_iter().sum::<usize>());
@@ -275,7 +282,9 @@ impl Host {
         if failed > 0 {
             self.note(format!("{failed} keys failed that check, and {failed_again} of them another look"));
         }
-        self.report_checks(copies, 0, wrong).await
+        self.report_check(Check::ChangedKeys, copies, 0, changed).await?;
+        self.report_check(Check::ChangedKeysAgain, 0, 0, changed_again).await?;
+        self.report_check(Check::HeldKeys, 0, 0, held).await
     }
 
     /// Waits until every host has ended the step that began at `start`, and reports when they did.
@@ -299,7 +308,7 @@ impl Host {
         }
         let keys = self.meeting.share(keys, |all| all.into_iter().sum::<u64>()).await?;
         self.note(format!("{keys} of the stored keys were read at all their homes"));
-        self.report_checks(0, 0, wrong).await
+        self.report_check(Check::StoredKeys, 0, 0, wrong.into()).await
     }
 
     /// Returns the new cell at its host. It runs until it is dropped.
@@ -362,16 +371,16 @@ impl Host {
         wait_for(what, LONG_PATIENCE, attempt).await?
     }
 
-    async fn report_checks(&self, copies: u64, reads: u64, wrong: Findings) -> Result<()> {
-        let add = |all: Vec<(u64, u64, Findings)>| {
+    async fn report_check(&self, check: Check, copies: u64, reads: u64, faults: Faults) -> Result<()> {
+        let add = |all: Vec<(u64, u64, Faults)>| {
             let mut report = self.report.lock();
-            for (copies, reads, wrong) in all {
+            for (copies, reads, faults) in all {
                 report.copies_checked += copies;
                 report.reads_checked += reads;
-                report.wrong_answers.absorb(wrong);
+                report.add_check(check, faults);
             }
         };
-        self.meeting.share((copies, reads, wrong), add).await
+        self.meeting.share((copies, reads, faults), add).await
     }
 
     fn note(&self, note: String) {

@@ -10,10 +10,27 @@ use serde::{Deserialize, Serialize};
 use super::time_table::{Finishes, HostFigures, quantile};
 use super::usage::{Count, Usage};
 use crate::Percentiles;
+use crate::check::Faults;
 use crate::load::Tally;
 
 /// The aim for a merge is this many times its floor, and this many seconds more.
 const MERGE_AIM: (f64, f64) = (1.1, 5.0);
+
+/// Each has its own place in the report, so that the faults of one cannot hide another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    ReadsUnderLoad,
+    HotCounter,
+    Merges,
+    ChangedKeys,
+    /// Those of them that failed, once more.
+    ChangedKeysAgain,
+    HeldKeys,
+    IndexesAndStreams,
+    StoredKeys,
+    SharedTag,
+}
 
 /// The result of one storm.
 #[derive(Debug, Default, Serialize)]
@@ -35,13 +52,35 @@ pub struct Report {
     pub(super) refusals: Findings,
     /// Other errors, such as `BEHIND` at a field cell before any backlog has returned.
     pub(super) forbidden_refusals: Findings,
+    /// Those of all checks.
     pub(super) wrong_answers: Findings,
+    /// Each check that has run. One that a cell refuses fails the run too.
+    pub(super) checks: BTreeMap<Check, Faults>,
     /// Clients that got no reply, or whose connections were closed though no cell had been made to fail.
     pub(super) broken_loads: Findings,
     /// The periods in which load was stopped, since much of it had long been refused.
     pub(super) collapses: Findings,
     /// Every period of load by itself.
     pub(super) periods: Vec<LoadFigures>,
+}
+
+impl Report {
+    pub(super) fn add_check(&mut self, check: Check, faults: Faults) {
+        self.wrong_answers.absorb(faults.wrong.clone());
+        self.checks.entry(check).or_default().absorb(faults);
+    }
+
+    /// Writes one kind of fault, check by check.
+    fn describe_checks(
+        &self,
+        formatter: &mut fmt::Formatter<'_>,
+        title: &str,
+        kind: fn(&Faults) -> &Findings,
+    ) -> fmt::Result {
+        writeln!(formatter, "{title}: {}", self.checks.values().map(|faults| kind(faults).count).sum::<u64>())?;
+        let mut found = self.checks.iter().filter(|(_, faults)| kind(faults).count > 0);
+        found.try_for_each(|(check, faults)| writeln!(formatter, " {check:?}: {}", kind(faults)))
+    }
 }
 
 /// The requests of some time: at the core, at the field cells that stay linked, and at those that go dark.
@@ -223,13 +262,36 @@ impl fmt::Display for Report {
             "checked: {} reads under load, then {} copies of keys",
             self.reads_checked, self.copies_checked
         )?;
-        writeln!(formatter, "refusals: {}\nforbidden refusals: {}", self.refusals, self.forbidden_refusals)?;
-        writeln!(formatter, "wrong answers: {}", self.wrong_answers)?;
+        writeln!(formatter, "checks: {:?}", self.checks.keys().format(", "))?;
+        self.describe_checks(formatter, "wrong answers", |faults| &faults.wrong)?;
+        self.describe_checks(formatter, "refused checks", |faults| &faults.refused)?;
+        writeln!(formatter, "forbidden refusals: {}\nrefusals: {}", self.forbidden_refusals, self.refusals)?;
         writeln!(formatter, "clients that broke off: {}", self.broken_loads)?;
         writeln!(formatter, "collapses: {}", self.collapses)?;
         match &self.stopped {
             Some(failure) => write!(formatter, "The storm STOPPED: {failure}"),
             None => write!(formatter, "The storm {}.", if self.passed { "passed" } else { "FAILED" }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use anyhow::anyhow;
+
+    use super::*;
+
+    #[test]
+    fn no_number_of_other_faults_hides_a_wrong_value() {
+        let (mut report, mut keys, mut tag) = (Report::default(), Faults::default(), Faults::default());
+        (0..100).for_each(|_| keys.add("core-1", &anyhow!("BEHIND try again").context("a key")));
+        keys.add("core-2", &anyhow!("it is 7").context("one key"));
+        (0..100).for_each(|_| tag.add("core-3", &anyhow!("it is 8")));
+        report.add_check(Check::HotCounter, tag);
+        report.add_check(Check::ChangedKeys, keys);
+        let text = report.to_string();
+        let parts = ["wrong answers: 101", "ChangedKeys: 1\n  at core-2: one key: it is 7", "refused checks: 100"];
+        let places = parts.map(|part| text.find(part));
+        assert!(places[0].is_some() && places.is_sorted(), "{text}");
     }
 }

@@ -1,19 +1,20 @@
 //! The counters of the stock tag, which every host writes, so that no one oracle can judge them. The hosts add up what
 //! they sent instead.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Findings, ReplyExt, wait_for};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::Host;
+use crate::check::Faults;
 use crate::load::FRESH_AFTER;
 use crate::mix::{Effect, Key, Model, Operation, Recipe, STOCK_COUNTERS, Tag, read_keys};
 
@@ -43,6 +44,21 @@ impl Total {
     fn plus(self, other: Self) -> Self {
         Self { least: self.least + other.least, most: self.most + other.most, resets: self.resets + other.resets }
     }
+
+    fn allows(self, value: i64) -> bool {
+        self.resets > 1 || (self.least..=self.most).contains(&value)
+    }
+
+    /// What is wrong with the values that these cells show. It names each cell that differs from the most.
+    fn fault<'a>(self, views: impl Iterator<Item = (i64, &'a str)>) -> Option<String> {
+        let groups = views.into_group_map().into_iter().sorted_by_key(|(value, cells)| (Reverse(cells.len()), *value));
+        let groups = groups.collect_vec();
+        let ((value, cells), others) = groups.split_first()?;
+        let right = if self.resets > 1 { "one value".to_owned() } else { format!("{} to {}", self.least, self.most) };
+        let named = others.iter().map(|(value, cells)| format!(", {value} at {}", cells.join(" "))).join("");
+        (!others.is_empty() || !self.allows(*value))
+            .then(|| format!("should be {right}, and is {value} at {} cells{named}", cells.len()))
+    }
 }
 
 /// A default read of the hot counter: its cell, when it was sent after the return, and what it showed.
@@ -50,7 +66,7 @@ pub type HotRead = (u16, Duration, i64);
 
 impl Host {
     /// Checks the counters at this host's cells, once writes have stopped. Returns the hot counter's total.
-    pub(super) async fn check_stock(&self, wrong: &mut Findings) -> Result<i64> {
+    pub(super) async fn check_stock(&self, faults: &mut Faults) -> Result<i64> {
         let recipe = self.layout.recipe(self.run, 0);
         let keys = (0..STOCK_COUNTERS).map(|number| recipe.key(Tag::Stock, Model::Counter, number));
         let keys = keys.chain([hot_key(recipe)]).collect_vec();
@@ -67,27 +83,35 @@ impl Host {
         };
         let totals = self.meeting.share(keys.iter().map(total).collect(), |all| sum_each(all, Total::plus)).await?;
 
-        let read = async |cell: u16| {
+        let read = async |cell: u16| -> Result<Vec<i64>> {
             let contents = read_keys(&mut self.cells.connect_local(cell).await?, &keys).await?;
-            let values = contents.into_iter().map(|contents| Ok(contents?.get(&0).copied().unwrap_or(0)));
-            let values: Vec<i64> = values.collect::<Result<_>>()?;
-            for (key, value, Total { least, most, resets }) in itertools::izip!(&keys, &values, &totals) {
-                let name = self.cells.name(cell);
-                ensure!(
-                    *resets > 1 || (least..=most).contains(&value),
-                    "at {name}: {key} is {value}, not {least} to {most}"
-                );
-            }
-            Ok(values)
+            contents.into_iter().map(|contents| Ok(contents?.get(&0).copied().unwrap_or(0))).collect()
         };
-        let all_right = || try_join_all(self.own_cells().into_iter().map(read));
-        let shown = wait_for("the stock counters", self.layout.options.patience, all_right).await;
-        let shown =
-            BTreeSet::from_iter(shown.inspect_err(|fault| wrong.add(format_args!("{fault:#}"))).unwrap_or_default());
-        let kinds = self.meeting.share(shown, |all| all.into_iter().flatten().unique().count()).await?;
-        if kinds > 1 && self.meeting.is_first {
-            wrong.add(format_args!("the cells show {kinds} different states of the stock counters"));
+        let (own, last) = (self.own_cells(), Mutex::new(Vec::new()));
+        let all_right = || async {
+            let shown = join_all(own.iter().copied().map(read)).await;
+            let is_right = |values: &Vec<i64>| totals.iter().zip(values).all(|(total, value)| total.allows(*value));
+            let are_right = shown.iter().all(|values| values.as_ref().is_ok_and(is_right));
+            *last.lock() = shown;
+            ensure!(are_right, "some are not right");
+            Ok(())
+        };
+        // The last reading says what is wrong.
+        _ = wait_for("the stock counters", self.layout.options.patience, all_right).await;
+        let mut shown = Vec::new();
+        for (name, values) in own.iter().map(|cell| self.cells.name(*cell)).zip(last.into_inner()) {
+            match values {
+                Ok(values) => shown.push((name.to_owned(), values)),
+                Err(fault) => faults.add(name, &fault),
+            }
         }
+        let judge = |all: Vec<Vec<(String, Vec<i64>)>>| {
+            for (index, (key, total)) in keys.iter().zip(&totals).enumerate() {
+                let views = all.iter().flatten().map(|(cell, values)| (values[index], cell.as_str()));
+                total.fault(views).inspect(|fault| faults.wrong.add(format_args!("{key} {fault}")));
+            }
+        };
+        self.meeting.share(shown, judge).await?;
         Ok(totals[keys.len() - 1].least)
     }
 
@@ -104,7 +128,7 @@ impl Host {
                 sleep(READ_GAP).await;
             }
         };
-        futures_util::future::join_all(self.own_cells().into_iter().map(repeat)).await;
+        join_all(self.own_cells().into_iter().map(repeat)).await;
         std::future::pending().await
     }
 
@@ -142,4 +166,19 @@ impl Host {
 fn sum_each<T: Copy + Default>(lists: Vec<Vec<T>>, plus: fn(T, T) -> T) -> Vec<T> {
     let at = |index| lists.iter().filter_map(|list| list.get(index).copied()).fold(T::default(), plus);
     (0..lists.iter().map(Vec::len).max().unwrap_or(0)).map(at).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cells_that_differ_are_named_also_when_the_sum_is_wrong() {
+        let total = Total { least: 9, most: 10, resets: 1 };
+        let fault = |values: [i64; 4]| total.fault(values.into_iter().zip(["a", "b", "c", "d"]));
+        assert_eq!(fault([9; 4]), None);
+        assert_eq!(fault([3; 4]).unwrap(), "should be 9 to 10, and is 3 at 4 cells");
+        assert_eq!(fault([3, 8, 3, 3]).unwrap(), "should be 9 to 10, and is 3 at 3 cells, 8 at b");
+        assert_eq!(fault([9, 10, 9, 9]).unwrap(), "should be 9 to 10, and is 9 at 3 cells, 10 at b");
+    }
 }
