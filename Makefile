@@ -30,6 +30,8 @@ drill: build
 faults: build
 	target/release/cellmesh faults --duration $(FAULTS_DURATION)
 	target/release/cellmesh faults --duration $(FAULTS_DURATION) --seed 2 --core 4 --copies 2 --horizon 2s
+	target/release/cellmesh faults --duration 5m --round 1m --core 6 --copies 4 --field 2 --rate 1000 --only lagging-fill
+	target/release/cellmesh faults --duration 5m --round 150s --core 6 --copies 4 --field 2 --rate 1000 --only lagging-fill --memory 256MiB
 
 # Fails each call to the disk in turn. FAILED_CALLS picks the cases that have its words, and NTH_MAX bounds those of one kind.
 failed-calls: packages

@@ -125,13 +125,19 @@ impl Suite {
         let mut report = Report::default();
         let mut breaches = Vec::new();
         let first_number = self.supply.lock().first_number;
+        if let Some(nemesis) = &nemesis {
+            nemesis.outgrow_memory().await?;
+        }
         self.create_index().await?;
         self.preload_large_collections(first_number).await?;
         let _subscribers: JoinSet<_> =
             (0..self.cells.len()).map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
         let _followers: JoinSet<_> =
             [0, self.cells.len() - 1].map(|cell| Arc::clone(&self).keep_following(cell)).into_iter().collect();
-        while breaches.is_empty() && (report.rounds == 0 || self.now() < self.options.duration) {
+        while breaches.is_empty()
+            && !self.has_lost_writes()
+            && (report.rounds == 0 || self.now() < self.options.duration)
+        {
             let began = self.now();
             let stocks = self.lay_in_stock().await?;
             self.is_loading.store(true, Relaxed);
@@ -264,6 +270,10 @@ impl Suite {
 
     pub fn note_breach(&self, (promise, words): Breach) {
         self.broken.lock().entry(promise).or_default().add(words);
+    }
+
+    fn has_lost_writes(&self) -> bool {
+        self.broken.lock().contains_key(&Promise::SavedWritesSurvive)
     }
 
     pub fn now(&self) -> Time {

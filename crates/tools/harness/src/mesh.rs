@@ -27,6 +27,9 @@ pub struct Status {
     /// What it received for them.
     #[serde(default)]
     pub fetch_bytes_received: u64,
+    /// What it has taken as stored rows since it started.
+    #[serde(default)]
+    pub filled_bytes: u64,
     /// What it has sent on all its links.
     pub link_bytes_sent: u64,
     /// What it has received on them.

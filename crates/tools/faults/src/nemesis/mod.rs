@@ -2,10 +2,12 @@
 
 mod backlog;
 mod ballast;
+mod fills;
 mod flood;
 mod lives;
 mod losses;
 mod operator;
+mod seeded;
 mod turns;
 mod weather;
 
@@ -97,6 +99,8 @@ pub enum Fault {
     SlowHome,
     /// For a round of its own: many clients ask a core cell for far more than it can do
     Overload,
+    /// For a round of its own, and only if it is named: a large tag moves to a slow home while another of its homes lags
+    LaggingFill,
 }
 
 const PROCESS_FAULTS: [Fault; 6] =
@@ -126,6 +130,8 @@ pub struct Nemesis<'a> {
     cut_cells: Mutex<BTreeSet<usize>>,
     /// The one cell that may have been retired in this round, and since when.
     retired: Mutex<Option<(usize, Time)>>,
+    /// What makes the data outgrow the memory.
+    stored: Mutex<Vec<Arc<ballast::Ballast>>>,
     pub counts: Mutex<BTreeMap<Fault, u64>>,
 }
 
@@ -140,6 +146,7 @@ impl<'a> Nemesis<'a> {
             backups_made: AtomicUsize::default(),
             cut_cells: Mutex::default(),
             retired: Mutex::default(),
+            stored: Mutex::default(),
             counts: Mutex::default(),
         }
     }
@@ -161,6 +168,7 @@ impl<'a> Nemesis<'a> {
                 Weather::Only(Fault::RollingRestart) => return self.restart_in_turn(end).await,
                 Weather::Only(Fault::SlowHome) => return self.slow_home(end).await,
                 Weather::Only(Fault::Overload) => return self.flood(end).await,
+                Weather::Only(Fault::LaggingFill) => return self.fill_beside_a_lagging_home().await,
                 Weather::Only(fault) => return self.cause_backlog(fault).await,
                 _ => {}
             }

@@ -19,7 +19,7 @@ const FIRST_WEATHERS: [Weather; 6] = {
     [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Only(Fault::Backlog)]
 };
 /// Those of these that can be caused get a round each after the first ones.
-const LATER_FAULTS: [Fault; 8] = [
+const LATER_FAULTS: [Fault; 9] = [
     Fault::DeadHome,
     Fault::DarkRestore,
     Fault::LongerLives,
@@ -28,6 +28,7 @@ const LATER_FAULTS: [Fault; 8] = [
     Fault::RollingRestart,
     Fault::SlowHome,
     Fault::Overload,
+    Fault::LaggingFill,
 ];
 
 impl Weather {
@@ -40,9 +41,12 @@ impl Weather {
     }
 
     /// A drain must be left to finish, and a move could leave a slot with one home that is ready, which then dies or stops.
-    /// A flood must stay at its home.
+    /// A flood must stay at its home, and a round of fills makes its own moves.
     pub(super) fn changes_map(self) -> bool {
-        !matches!(self, Self::Only(Fault::Removal | Fault::DeadHome | Fault::RollingRestart | Fault::Overload))
+        !matches!(
+            self,
+            Self::Only(Fault::Removal | Fault::DeadHome | Fault::RollingRestart | Fault::Overload | Fault::LaggingFill)
+        )
     }
 }
 
@@ -68,13 +72,15 @@ impl Nemesis<'_> {
         }
     }
 
-    fn can_cause(&self, fault: Fault) -> bool {
+    pub(super) fn can_cause(&self, fault: Fault) -> bool {
         let options = &self.suite.options;
         self.is_enabled(fault)
             && match fault {
                 // The copy must come back within the horizon.
                 Fault::DarkRestore => options.horizon >= 2 * options.round.max(super::START_GRACE),
                 Fault::Removal => options.core > options.copies,
+                // It leaves much data, and the balancer off.
+                Fault::LaggingFill => options.core > options.copies && options.only.contains(&fault),
                 Fault::RollingRestart | Fault::SlowHome => options.core.min(options.copies) > 1,
                 _ => true,
             }

@@ -50,6 +50,8 @@ pub(super) struct Route {
     pub(super) target_address: SocketAddr,
     pub(super) dialer_line: Arc<Line>,
     pub(super) target_line: Arc<Line>,
+    /// That of these two cells alone, which leads outward from the one whose name comes first.
+    pub(super) pair_line: Arc<Line>,
     pub(super) cuts: watch::Receiver<Cuts>,
 }
 
@@ -76,8 +78,12 @@ impl Route {
         let mut far = small_segment_socket()?.connect(self.target_address).await?;
         let (near_reader, near_writer) = near.split();
         let (far_reader, far_writer) = far.split();
-        let there = self.pump(near_reader, [&self.dialer_line.outward, &self.target_line.inward], far_writer);
-        let back = self.pump(far_reader, [&self.target_line.outward, &self.dialer_line.inward], near_writer);
+        let mut between = [&self.pair_line.outward, &self.pair_line.inward];
+        between.rotate_left(usize::from(self.dialer > self.target));
+        let there =
+            self.pump(near_reader, [&self.dialer_line.outward, between[0], &self.target_line.inward], far_writer);
+        let back =
+            self.pump(far_reader, [&self.target_line.outward, between[1], &self.dialer_line.inward], near_writer);
         let cut = tokio::select! {
             ended = async { tokio::try_join!(there, back) } => return ended.map(drop),
             cut = self.until(|cut| matches!(cut, Some(Cut::Reset | Cut::BlackHole))) => cut,
@@ -89,7 +95,7 @@ impl Route {
     }
 
     /// Moves bytes one way until the sender closes.
-    async fn pump(&self, mut from: ReadHalf<'_>, path: [&Direction; 2], mut to: WriteHalf<'_>) -> io::Result<()> {
+    async fn pump(&self, mut from: ReadHalf<'_>, path: [&Direction; 3], mut to: WriteHalf<'_>) -> io::Result<()> {
         to.as_ref().set_nodelay(true)?;
         let window = Semaphore::new(WINDOW_BYTES);
         // The window bounds this channel.
@@ -114,12 +120,13 @@ impl Route {
                 let room = window.acquire_many(count as u32).await.map_err(io::Error::other)?;
                 self.until(|cut| cut.is_none()).await;
                 let now = Instant::now();
-                let first = path[0].book(count, now);
-                let second = path[1].book(count, first.arrival);
+                let (arrival, queued) = path.iter().fold((now, Duration::ZERO), |(at, queued), direction| {
+                    let passage = direction.book(count, at);
+                    (passage.arrival, queued + (passage.departure - at))
+                });
                 depart
-                    .send((second.arrival, Bytes::copy_from_slice(&turn[..count]), room))
+                    .send((arrival, Bytes::copy_from_slice(&turn[..count]), room))
                     .map_err(|_| io::ErrorKind::BrokenPipe)?;
-                let queued = (first.departure - now) + (second.departure - first.arrival);
                 wait_until(now + queued.saturating_sub(QUEUE)).await;
             }
         };

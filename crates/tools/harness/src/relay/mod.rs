@@ -64,6 +64,7 @@ impl Relay {
             target_address,
             dialer_line: self.line(dialer),
             target_line: self.line(target),
+            pair_line: self.pair_line(dialer, target),
             cuts: self.cuts.subscribe(),
         };
         let listener = connection::listen()?;
@@ -75,6 +76,11 @@ impl Relay {
     /// Caps and delays everything that `cell` sends and receives.
     pub fn shape(&self, cell: &str, shape: Shape) {
         self.line(cell).set_shape(shape);
+    }
+
+    /// Caps and delays what two cells send each other.
+    pub fn shape_between(&self, one: &str, other: &str, shape: Shape) {
+        self.pair_line(one, other).set_shape(shape);
     }
 
     /// The bytes that have crossed the line of `cell`.
@@ -111,6 +117,10 @@ impl Relay {
     /// Ends every cut.
     pub fn heal(&self) {
         self.cuts.send_replace(Cuts::default());
+    }
+
+    fn pair_line(&self, one: &str, other: &str) -> Arc<Line> {
+        self.line(&format!("{} {}", one.min(other), one.max(other)))
     }
 
     fn line(&self, cell: &str) -> Arc<Line> {
