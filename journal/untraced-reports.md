@@ -11,7 +11,7 @@ Its main series was 17 runs with random faults. In 4 the cells were starved of p
 | U4 | A read lacked another home's write after 5.6 s, and a clean restart closed a session ([check-17](bugs/check-17-the-check-with-queries-and-queues.md)). | The read: as U3. 28 clean stops closed subscribers, and no other session that the checker could tell from another fault. | |
 | U5 | Storms of 280 cells gave 38, and later 8, old values to default reads ([storm-1](bugs/storm-1-old-values-among-overloaded-cells.md)). | Not in 2,573 reads behind backlogs, in 3 runs, of which 2 were starved. | 280 cells |
 | U6 | `STRICT` reads lacked writes of 13 s before, just after congestion ([ucore-4](bugs/ucore-4-a-congested-home-falls-silent.md)). | As U3. | |
-| U7 | The check of the promises reported 88 stale reads and consumers, and later 12 missing writes ([check-5](bugs/check-5-refusals-and-closed-sessions.md), [check-8](bugs/check-8-what-the-last-check-left.md)). | Not in the 17 runs. Four misses of a pool beside a kill, wipe or restore fit [X31](promise-list.md#exceptions). | consumers of `MESH CHANGES` |
+| U7 | The check of the promises reported 88 stale reads and consumers, and later 12 missing writes ([check-5](bugs/check-5-refusals-and-closed-sessions.md), [check-8](bugs/check-8-what-the-last-check-left.md)). | Not in the 17 runs. Four misses of a pool beside a kill, wipe or restore fit [X31](promise-exceptions.md#exceptions). | consumers of `MESH CHANGES` |
 | U8 | A cluster client's write that was answered in 0.33 s was missing after its leader died ([check-8](bugs/check-8-what-the-last-check-left.md)). | Not in 59 kills. | |
 | U9 | A neighbour's `STRICT` read missed a stalled ship's writes, and the fix had only a simulated test ([zsync-2](bugs/zsync-2-a-neighbour-misses-a-stalled-ships-writes.md)). | Not in 12 stalls. Of 5,012 reads, the oldest was 4.8 s behind. | |
 | U10 | A restarted depot gave old values for 25 s ([zsync-1](bugs/zsync-1-a-restart-forgets-what-was-due.md)). | Not in 60 reads of 2 runs. The simulator shows a case with a failed disk, which is **open**. | a failed disk; over 1,024 stretches |

@@ -1,7 +1,7 @@
 # check-16: what the check of the promises found on `4b4530d1`
 
 **Open. Found by** the check of the promises, on a release build and a machine that ran other tests too: 37 trials, and 33 rounds with 2,966,950 requests, 300 faults and 218 changes of the map.
-The rounds had seeds 901 to 903, and four chosen ones had a flood, a long backlog and a failed disk. No write was lost, counted twice or read stale outside a [documented limit](../promise-list.md#exceptions), and no cell crashed.
+The rounds had seeds 901 to 903, and four chosen ones had a flood, a long backlog and a failed disk. No write was lost, counted twice or read stale outside a [documented limit](../promise-exceptions.md#exceptions), and no cell crashed.
 
 18 violations had no excuse, and 3 only that of a flooded cell. So the check does not pass.
 

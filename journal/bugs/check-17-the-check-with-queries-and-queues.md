@@ -2,7 +2,7 @@
 
 **Narrowed to [check-18](check-18-the-check-with-messages-and-leaders.md). Found by** the check of the promises, on a release build and a machine that ran its parts side by side: 42 trials, and 30 rounds with 4,258,693 requests, 203 faults and 1,147 changes of the map.
 The rounds had seeds 1001 to 1003, and seven chosen ones had restarts, floods, a long backlog and slow disks. Each part ran once.
-Every trial passed. No write was lost, counted twice or read stale outside a [documented limit](../promise-list.md#exceptions), and no cell crashed.
+Every trial passed. No write was lost, counted twice or read stale outside a [documented limit](../promise-exceptions.md#exceptions), and no cell crashed.
 
 34 violations had no excuse, and 147 only that of a cell with no processor time to spare. All are refusals or late replies. So the check does not pass.
 

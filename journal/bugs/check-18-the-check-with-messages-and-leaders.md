@@ -2,7 +2,7 @@
 
 **Open. Found by** the check of the promises, on a release build of `6972498a`: 53 trials, and 22 rounds with 3,180,338 requests, 116 faults and 429 changes of the map.
 Each part ran once, side by side on one machine. The rounds of seed 1001 used a real disk, and the rest a file system in memory.
-No write was lost, counted twice or read stale outside a [documented limit](../promise-list.md#exceptions), and no cell crashed.
+No write was lost, counted twice or read stale outside a [documented limit](../promise-exceptions.md#exceptions), and no cell crashed.
 
 18 violations had no excuse, and 200 only that of a cell with no processor time to spare. So the check does not pass.
 

@@ -1,7 +1,7 @@
 # check-19: what the check of the promises found in 0.6.0
 
 **Open. Found by** the check of the promises, on the cells' code of `5d93725c`: 57 trials, of which 54 pass, and 11 rounds with 1,295,751 requests, 67 faults and 615 changes of the map.
-No write was lost, counted twice or read stale outside a [documented limit](../promise-list.md#exceptions), and no cell crashed.
+No write was lost, counted twice or read stale outside a [documented limit](../promise-exceptions.md#exceptions), and no cell crashed.
 
 All parts shared ten processors with each other and with other work, at a load average of up to 225. The release build ran ten rounds and seven trials, and a `quick` build of the same code the rest.
 One round used a real disk, and the other parts a file system in memory.

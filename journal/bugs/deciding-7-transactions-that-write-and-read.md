@@ -19,6 +19,6 @@ The test has two copies, so every decision needs the slow home, for up to four o
 
 **Not tried.** Taking back the decisions that wait at a home once it is found slow. That takes one of its turns, and moving the lease takes several more.
 
-**Test.** `one_winner::several_tags::two_transactions_that_read_what_the_other_writes_…` in `sessions` shows it, and its remedy.
+**Test.** `one_winner::several_tags::of_two_transactions_that_read_…` in `sessions` shows it, and its remedy.
 
 **[Judged again](../what-merges-define.md).** It is a limit in the manual.

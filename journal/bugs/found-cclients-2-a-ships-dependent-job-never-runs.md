@@ -12,7 +12,7 @@ It has the same bytes whether or not the parent has just finished at the core, a
 
 **Beside it.** With everything at depots, 21% of dependents waited for RQ's maintenance, against 0.1% on Redis. RQ gives up after one failed watch on its shared registry, and a watch lasts longer here.
 
-**Test.** `slow_links::a_dependent_job_and_its_parents_end_…` in `sessions` shows it, and its remedy.
+**Test.** `slow_links::so_is_one_that_a_linked_ship_…` in `sessions` shows it, and its remedy.
 
 **A second model's verdict.** The two cases hold for as long as a ship decides by itself on the keys that it holds, since it answers before any word of the parent's end can reach it. A linked ship could ask the leader, as a depot does, but the interface rules that out. So the bug follows from the interface, and RQ's promise is the one that it breaks.
 

@@ -24,6 +24,6 @@ Redis lets a scan repeat keys, so a full fix is possible, at these prices:
 | Give the resting scan an error | Its next request is `SCAN 0`, perhaps on a new connection, just like a new scan's. All of those would have to fail, for ever. |
 
 **Tests.** `scans::a_scan_has_every_key_though_it_rests_for_minutes_while_leaders_change` in `sessions`. The two `scans::a_resting_scan_…` and `scans::a_scan_that_rests_in_the_middle_…` show the second fix.
-`scans::a_scan_that_rests_for_over_an_hour_…` shows what stays.
+`scans::a_scan_has_every_key_though_it_rests_…` shows what stays.
 
 **[Judged again](../what-merges-define.md).** It is a limit in the manual.

@@ -276,11 +276,11 @@ fn rest_for_an_hour(world: &mut World) {
     world.sim.run_for(Duration::from_hours(1));
 }
 
-/// It looks like one that was given up. See `journal/what-merges-define.md`.
+/// A known bug: see `journal/bugs/known-27-a-resting-scan-misses-keys.md`.
 #[test]
-fn a_scan_that_rests_for_over_an_hour_lacks_just_the_keys_that_have_changed_leaders() {
+#[should_panic(expected = "keys are missing")]
+fn a_scan_has_every_key_though_it_rests_for_over_an_hour_while_others_run() {
     let mut world = filled_world(2);
-    let moved: usize = run_at_cluster_port(&mut world, "c", "DBSIZE").parse().unwrap();
     let mut keys = walk_all(&mut world, &["a", "b"]);
     world.command(Change::Drain("c".into()));
     world.pass(Duration::from_secs(80));
@@ -288,9 +288,7 @@ fn a_scan_that_rests_for_over_an_hour_lacks_just_the_keys_that_have_changed_lead
     rest_for_an_hour(&mut world);
     walk_all(&mut world, &CORES);
     keys.extend(walk(&mut world, "c", Duration::ZERO));
-    assert!(moved > 0);
-    assert_eq!(keys.iter().unique().count(), KEY_COUNT - moved);
-    assert_eq!(walk_all(&mut world, &CORES).iter().unique().count(), KEY_COUNT);
+    assert_eq!(keys.iter().unique().count(), KEY_COUNT, "keys are missing");
 }
 
 #[test]

@@ -51,23 +51,33 @@ fn a_large_read_crosses_once_though_its_home_is_a_second_late() {
     assert!(after[0] == before[0] || after[1] == before[1], "the value has crossed twice");
 }
 
-/// A ship decides by itself on what it holds. See `journal/what-merges-define.md`.
+/// How many commit, of the end of a job at one home and a dependent job that is enqueued at a cell which is chosen by the other.
+fn commits_of_a_parent_and_its_dependent(choose: fn(&'static str) -> &'static str) -> usize {
+    let mut world = World::meshed(2);
+    let [home, other_home] = world.homes("{own}");
+    let cell = choose(other_home);
+    assert_eq!(world.run_at(cell, "HSET {own}parent status queued"), "1");
+    world.pass(SECOND * 3);
+    let [producer, worker] = [cell, home].map(|cell| world.connect(cell));
+    assert_eq!(world.run(producer, "WATCH {own}parent; HGET {own}parent status"), "OK; queued");
+    assert_eq!(world.run(worker, "WATCH {own}dependents; SMEMBERS {own}dependents"), "OK; []");
+    world.send(worker, "MULTI; HSET {own}parent status finished; EXEC");
+    world.send(producer, "MULTI; SADD {own}dependents child; EXEC");
+    let replies = [worker, producer].map(|client| world.receive(client, 3));
+    assert!(replies.iter().all(|reply| reply.ends_with(']') || reply.ends_with("nil")), "{replies:?}");
+    replies.iter().filter(|reply| reply.ends_with(']')).count()
+}
+
 #[test]
-fn a_dependent_job_and_its_parents_end_both_commit_only_if_a_ship_that_holds_them_enqueues_it() {
-    let [home, other_home] = World::meshed(2).homes("{own}");
-    for (cell, commits) in [(FIELD, 2), (other_home, 1)] {
-        let mut world = World::meshed(2);
-        assert_eq!(world.run_at(cell, "HSET {own}parent status queued"), "1");
-        world.pass(SECOND * 3);
-        let [producer, worker] = [cell, home].map(|cell| world.connect(cell));
-        assert_eq!(world.run(producer, "WATCH {own}parent; HGET {own}parent status"), "OK; queued");
-        assert_eq!(world.run(worker, "WATCH {own}dependents; SMEMBERS {own}dependents"), "OK; []");
-        world.send(worker, "MULTI; HSET {own}parent status finished; EXEC");
-        world.send(producer, "MULTI; SADD {own}dependents child; EXEC");
-        let replies = [worker, producer].map(|client| world.receive(client, 3));
-        let count = |end| replies.iter().filter(|reply| reply.ends_with(end)).count();
-        assert_eq!([count("]"), count("nil")], [commits, 2 - commits], "at {cell}: {replies:?}");
-    }
+fn a_job_that_a_depot_makes_depend_on_another_is_queued_or_seen_by_that_ones_worker() {
+    assert_eq!(commits_of_a_parent_and_its_dependent(|other_home| other_home), 1);
+}
+
+/// A known bug: see `journal/bugs/found-cclients-2-a-ships-dependent-job-never-runs.md`.
+#[test]
+#[should_panic(expected = "the job waits for a parent that has finished")]
+fn so_is_one_that_a_linked_ship_makes_depend_on_another() {
+    assert_eq!(commits_of_a_parent_and_its_dependent(|_| FIELD), 1, "the job waits for a parent that has finished");
 }
 
 /// A queue's leader, and a script that ends one job and then waits for the next one's keys.

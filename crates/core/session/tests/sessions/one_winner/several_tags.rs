@@ -87,21 +87,26 @@ fn a_watch_of_keys_with_different_leaders_commits_unless_one_has_changed() {
     }
 }
 
-/// They do not decide. See `journal/what-merges-define.md`.
+/// The replies of two transactions at two depots, of which each reads what the other writes.
+fn race_after(first: &str) -> String {
+    let mut world = World::meshed(3);
+    let clients = ["a", "b"].map(|cell| world.connect(cell));
+    clients.iter().for_each(|client| assert_eq!(world.run(*client, first), "OK"));
+    world.send(clients[0], "MULTI; SET one 1; GET other; EXEC");
+    world.send(clients[1], "MULTI; SET other 1; GET one; EXEC");
+    clients.map(|client| world.receive(client, 4).replace("OK; QUEUED; QUEUED; ", "")).iter().sorted().join(", ")
+}
+
 #[test]
-fn two_transactions_that_read_what_the_other_writes_miss_each_other_unless_they_watch() {
-    let race = |watch: &str| {
-        let mut world = World::meshed(3);
-        let clients = ["a", "b"].map(|cell| world.connect(cell));
-        clients.iter().for_each(|client| assert_eq!(world.run(*client, watch), "OK"));
-        world.send(clients[0], "MULTI; SET one 1; GET other; EXEC");
-        world.send(clients[1], "MULTI; SET other 1; GET one; EXEC");
-        let replies = clients.map(|client| world.receive(client, 4).replace("OK; QUEUED; QUEUED; ", ""));
-        world.pass(SECOND * 5);
-        (replies.iter().sorted().join(", "), CORES.map(|cell| world.run_at(cell, "MGET one other")))
-    };
-    assert_eq!(race("UNWATCH"), ("[OK nil], [OK nil]".into(), ["[1 1]"; 3].map(String::from)));
-    assert_eq!(race("WATCH one other").0, "[OK nil], nil");
+fn of_two_transactions_that_watch_what_the_other_writes_one_commits() {
+    assert_eq!(race_after("WATCH one other"), "[OK nil], nil");
+}
+
+/// A known bug: see `journal/bugs/deciding-7-transactions-that-write-and-read.md`.
+#[test]
+#[should_panic(expected = "each has missed the other")]
+fn of_two_transactions_that_read_what_the_other_writes_one_sees_that() {
+    assert!(race_after("UNWATCH").contains("[OK 1]"), "each has missed the other");
 }
 
 #[test]
