@@ -1,4 +1,4 @@
-"""ioredis with `maxRetriesPerRequest: 0`, which docs/resending.md gives for turning resends off, sends one INCR. Its reply is lost with the connection.
+"""ioredis with the switches that docs/resending.md gives for turning resends off, sends one INCR. Its reply is lost with the connection.
 
 The counter must be 0 or 1. The client is a `Cluster`; `control` uses the plain one. Needs root, node, and ioredis in $NODE_PATH.
 """
@@ -43,7 +43,7 @@ routes = json.dumps({f"127.0.0.1:{port}": {"host": "127.0.0.1", "port": relay(po
 client = (
     f"new Redis({relay(m.port['depot-1'])}, '127.0.0.1', {options})"
     if CONTROL
-    else f"new Redis.Cluster([{{host: '127.0.0.1', port: {m.port['depot-1']}}}], {{natMap: {routes}, maxRetriesPerRequest: 0, redisOptions: {options}}})"
+    else f"new Redis.Cluster([{{host: '127.0.0.1', port: {m.port['depot-1']}}}], {{natMap: {routes}, maxRetriesPerRequest: 0, retryDelayOnFailover: 0, redisOptions: {options}}})"
 )
 time.sleep(3)
 said = subprocess.run(

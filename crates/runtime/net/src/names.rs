@@ -4,7 +4,7 @@
 //! stand in. Certificates prove who is there.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -64,7 +64,25 @@ impl Names {
         }
     }
 
-    /// The addresses to try for `host:port`: those that a name server has given in order, and then any other that has worked.
+    /// Binds the first address of `host:port` that this host has. A start does that once, so it fails only after a lookup has ended.
+    pub async fn bind<T>(&self, name: &str, bind: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
+        let is_foreign = |error: &io::Error| error.kind() == ErrorKind::AddrNotAvailable;
+        let bind_first = |mut addresses: Vec<SocketAddr>| {
+            addresses.sort_by_key(SocketAddr::is_ipv6);
+            let mut tries = addresses.into_iter().map(|it| bind(it).inspect(|_| self.note_working(name, it)));
+            tries.find(|tried| !tried.as_ref().is_err_and(is_foreign))
+        };
+        if let Some(bound) = self.resolve(name).await.ok().and_then(bind_first) {
+            return bound;
+        }
+        let lookup = self.lookups.lock().get(name).map(watch::Sender::subscribe);
+        if let Some(mut lookup) = lookup {
+            _ = lookup.wait_for(|lookup| !lookup.is_under_way).await;
+        }
+        bind_first(self.resolve(name).await?).unwrap_or(Err(ErrorKind::AddrNotAvailable.into()))
+    }
+
+    /// The addresses to try for `host:port`: those of the last answer in the system's order, and then any other that has worked.
     pub async fn resolve(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = name.parse() {
             return Ok(vec![address]);
@@ -118,9 +136,9 @@ impl Lookup {
     fn end(&mut self, result: io::Result<Vec<SocketAddr>>) {
         (self.is_under_way, self.failure) = (false, result.as_ref().err().map(ToString::to_string));
         if let Ok(found) = result {
-            self.found = found;
-            // A name server may turn them.
-            self.found.sort_unstable();
+            // A name server may turn them, and dials take them in turn.
+            let is_same = found.len() == self.found.len() && found.iter().all(|it| self.found.contains(it));
+            (!is_same).then(|| self.found = found);
         }
     }
 }
@@ -130,6 +148,22 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_name_is_bound_at_this_hosts_address_however_late_its_lookup_ends() {
+        const NAME: &str = "depot.test:7379";
+        let [old, foreign, own] = [1, 2, 3].map(|last| SocketAddr::from(([192, 0, 2, last], 7379)));
+        for (saved, delay) in [(None, Duration::ZERO), (Some(old), FRESH_TIME * 3), (None, SLOW_AFTER + FRESH_TIME)] {
+            let names = Names::new(Arc::new(move |_| {
+                std::thread::sleep(delay);
+                Ok(vec![foreign, own])
+            }));
+            let working = names.recall(saved.map(|it| (NAME.to_owned(), it)).into_iter().collect());
+            let bind = |address| if address == own { Ok(own) } else { Err(ErrorKind::AddrNotAvailable.into()) };
+            assert_eq!(names.bind(NAME, bind).await.unwrap(), own);
+            assert_eq!(working.borrow()[NAME], own);
+        }
+    }
 
     #[tokio::test]
     async fn a_silent_name_server_is_asked_once_holds_up_no_known_name_and_its_late_answer_counts() {

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 /// Sixty cells return at once, and a client pool opens all its connections at once.
 const BACKLOG: u32 = 4096;
 
-/// Nothing tells a program that a name resolves again. A start waits no longer than this for a name server either.
+/// Nothing tells a program that a name resolves again. A start waits no longer than this for the name of a port that it can do without.
 const BIND_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Listens on `address`. `purpose` says for whom, in the error.
@@ -62,13 +62,12 @@ fn explain(error: &io::Error, address: &Address, purpose: &str) -> anyhow::Error
 }
 
 async fn bind(names: &Names, address: &Address) -> io::Result<TcpListener> {
-    let name = address.to_string();
-    let resolved = names.resolve(&name).await?.into_iter().min_by_key(SocketAddr::is_ipv6);
-    let resolved = resolved.ok_or(ErrorKind::AddrNotAvailable)?;
-    let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // A restarted cell must not wait for its old connections to time out.
-    socket.set_reuseaddr(true)?;
-    socket.bind(resolved)?;
-    names.note_working(&name, resolved);
-    socket.listen(BACKLOG)
+    let listen = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // A restarted cell must not wait for its old connections to time out.
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    names.bind(&address.to_string(), listen).await
 }
