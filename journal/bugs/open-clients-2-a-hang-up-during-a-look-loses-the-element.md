@@ -8,6 +8,9 @@
 
 **Fix.** The reply of a waiting pop takes the same way as any other pop's, where a hang-up keeps each reply from leaving that has not begun to. A pop that has waited gives nothing to a client that has closed its side.
 
+**What failed.** At first a hang-up cut the output off at the first such reply. A second tester's client closed its side late and read on, and so lost the `SPOP`s behind an `LPOP`.
+An error now stands in for just the pop's reply. `a_client_that_closes_its_side_late_…` holds that.
+
 **What is left.** A client that closes for good within 100 ms of its request cannot be told from `nc`, and loses what is answered within that time.
 
 **Cost.** None.

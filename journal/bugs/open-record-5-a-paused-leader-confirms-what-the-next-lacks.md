@@ -9,8 +9,11 @@
 **Fix.** One copy is enough only if the lease still holds when it has been seen, as for a decision. Otherwise the reply waits until every home that is not dark has the write or a notice of it, or until the cell leads again.
 A wait in which the cell was paused no longer lets it answer alone. Darkness still does, and that is counted in running time. With the same steps, none of 95 such writes is missing or outlives its `DEL`.
 
-**Not chosen.** `UNCERTAIN` after a lapse would be true, but the write is saved, and a resend would count an increment twice. Beginning the wait anew would still have let a timer decide, and a link may take longer than that to come back.
+**What failed.** At first such a reply waited past its deadline. A second tester then had redis-py time out and count an increment twice, at a cut-off leader that paused for 1.3 s.
+So at the deadline errors stand in for the held replies: `UNCERTAIN` for a write, which no stock client sends again, and `BEHIND` for a read.
 
-**Tests.** In `sessions`, `paused_leaders::the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on` and `paused_leaders::one_that_finds_itself_cut_off_answers_once_it_is_dark`.
+**Not chosen.** Beginning the wait anew would still have let a timer decide, and a link may take longer than that to come back.
 
-**Cost.** One reading of the clock for each key of a held reply. After a pause such a reply waits for the links to come back, or for 3 to 4.5 s if they do not.
+**Tests.** In `sessions`, `paused_leaders::the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on` and `paused_leaders::one_that_finds_itself_cut_off_gives_errors_…`.
+
+**Cost.** One reading of the clock for each key of a held reply. A pause that outlasts the wait turns such a reply into an error.

@@ -24,8 +24,8 @@ const CHANNEL_BYTES_MAX: usize = 2 * KEY_BYTES_MAX;
 /// Other subscribers wait for the lock while these are written.
 const MESSAGE_BYTES_PER_TURN: usize = 16 << 10;
 
-/// Parts of the names of the channels of Celery's commands, events and results, and of RQ's commands.
-const CHANNELS_OF_WORKERS: [&str; 5] = [".pidbox", "celeryev", "celery-task-meta-", "rq:pubsub:", "}:pubsub:"];
+/// Parts of the names of the channels of Celery's commands and events, and of RQ's commands.
+const CHANNELS_OF_WORKERS: [&str; 4] = [".pidbox", "celeryev", "rq:pubsub:", "rq}:pubsub:"];
 
 /// What one session has subscribed to.
 #[derive(Debug, Default)]
@@ -50,7 +50,7 @@ impl Subscriptions {
     /// The error with which it is closed for a message that it has missed.
     ///
     /// Job libraries end at `ERR`, and connect again at `LOADING`, which redis-py counts as a lost connection. On its defaults
-    /// redis-py would hide that from any other subscriber.
+    /// redis-py would hide that from any other subscriber, and a client of Celery would wait for ever for a result whose message was lost.
     fn complaint(&self) -> Reply {
         let is_of_worker = |topic: &Topic| {
             CHANNELS_OF_WORKERS.iter().any(|part| memchr::memmem::find(&topic.name, part.as_bytes()).is_some())

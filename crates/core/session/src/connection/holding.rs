@@ -10,6 +10,7 @@ use cellmesh_forward::Work as _;
 use cellmesh_replica::Lsn;
 
 use super::Session;
+use super::unsaved::StandIns;
 use crate::forward::{Job, Outcome, Table};
 use crate::leaders::{Awaited, COPY_TIME, Decision, LOOK_GAP, Uncopied};
 use crate::work::{Executor, Stop, Term};
@@ -176,7 +177,7 @@ impl Session {
         positions.drain(..positions.len().saturating_sub(kept_count));
         *has_script &= !is_settled;
         // Copies come in order, so one that is on time holds up the rest. Notices leave together.
-        let mut wake_at = None;
+        let (mut wake_at, mut is_overdue) = (None, false);
         'holds: for Hold { writes, is_late_at, wait, .. } in holds.iter_mut() {
             for index in (0..writes.len()).rev() {
                 let awaited = executor.awaited_for(&mut writes[index], *is_late_at, waker, now);
@@ -185,6 +186,11 @@ impl Session {
                     writes.swap_remove(index);
                     continue;
                 };
+                // Its client would soon send it again.
+                if now.uptime >= wait.end {
+                    is_overdue = true;
+                    break 'holds;
+                }
                 // A hurry reaches only what is synced.
                 if let Some(lsn) = self.replies.awaited_lsn().filter(|_| awaited == Awaited::Sync) {
                     executor.replica.wake_when_synced(lsn, waker);
@@ -197,6 +203,11 @@ impl Session {
             }
         }
         while holds.pop_front_if(|hold| hold.writes.is_empty()).is_some() {}
+        if let Some(first) = holds.front().filter(|_| is_overdue) {
+            self.replies.refuse_from(first.first_byte, StandIns::PAUSED);
+            *made_bytes = self.replies.made_bytes();
+            holds.clear();
+        }
         self.wake_at = self.wake_at.into_iter().chain(wake_at).min();
     }
 }

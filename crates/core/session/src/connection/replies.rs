@@ -4,6 +4,7 @@
 //! replies count against no limit. So a connection does not run at the pace of its slowest home.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::spare;
 use super::split::Join;
-use super::unsaved::{Basis, StandIns, Unsaved};
+use super::unsaved::{Basis, StandIns, Unsaved, moved, replace_with_errors};
 use super::unsent_claims::UnsentClaims;
 use crate::Service;
 use crate::forward::{Failure, Outcome};
@@ -35,7 +36,7 @@ pub(crate) struct Replies {
     sent: usize,
     released: usize,
     gates: VecDeque<Gate>,
-    /// The replies in `bytes` that show what may not be synced.
+    /// The replies in `bytes` that show a write, and have not begun to leave.
     unsaved: Unsaved,
     /// What the next reply shows.
     next_basis: Basis,
@@ -49,8 +50,6 @@ pub(crate) struct Replies {
     /// Those whose elements are in `bytes`, and have yet to leave.
     unsent_claims: UnsentClaims,
     gives_elements: bool,
-    /// Whether the output has ended before a reply whose elements go back.
-    is_cut: bool,
     /// How many bytes have been removed from the start of `bytes`.
     removed_bytes: u64,
     /// The bytes inside `awaited`.
@@ -106,7 +105,6 @@ impl Replies {
             open_claims: VecDeque::new(),
             unsent_claims: UnsentClaims::default(),
             gives_elements: true,
-            is_cut: false,
             removed_bytes: 0,
             held_bytes: 0,
             unanswered_count: 0,
@@ -149,9 +147,6 @@ impl Replies {
     #[inline]
     pub fn append(&mut self, likely_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
         let basis = std::mem::take(&mut self.next_basis);
-        if self.is_cut {
-            return;
-        }
         let Some(last) = self.awaited.back_mut() else {
             let before = self.bytes.len();
             spare::reserve(&mut self.bytes, likely_bytes);
@@ -219,14 +214,23 @@ impl Replies {
     /// Has no reply give an element unless it has begun to leave, since its client has gone.
     pub fn disown_pops(&mut self) {
         self.gives_elements = false;
-        if let Some(end) = self.unsent_claims.drop_from(self.sent) {
-            self.is_cut = true;
-            self.removed_bytes += (self.bytes.len() - end) as u64;
-            self.bytes.truncate(end);
-            self.released = self.released.min(end);
-            self.gates.iter_mut().for_each(|gate| gate.end = gate.end.min(end));
-            self.unsaved.forget_from(end);
+        let error = unanswered(true).to_string();
+        self.replace(self.unsent_claims.replies_from(self.sent).map(|reply| (reply, &*error)).collect());
+    }
+
+    /// Puts errors in the place of some runs of replies that have not begun to leave. Their pops' elements go back.
+    fn replace(&mut self, runs: Vec<(Range<usize>, &str)>) {
+        if runs.is_empty() {
+            return;
         }
+        let replaced = replace_with_errors(&mut self.bytes, runs, &self.errors);
+        self.unsent_claims.follow(&replaced);
+        self.unsaved.follow(&replaced);
+        self.released = moved(self.released, &replaced);
+        self.gates.iter_mut().for_each(|gate| gate.end = moved(gate.end, &replaced));
+        // No reply may come to lie before the place from which it is held back.
+        let shrinkage = replaced.iter().map(|it| it.old.end.saturating_sub(it.new_end)).max();
+        self.removed_bytes += shrinkage.unwrap_or(0) as u64;
     }
 
     /// Takes a part that may leave once the log is synced up to `lsn`, unless its reply has been given up.
@@ -268,9 +272,6 @@ impl Replies {
         }
         self.first_awaited += 1;
         self.held_bytes -= held_bytes;
-        if self.is_cut {
-            return;
-        }
         let before = self.bytes.len();
         let part_bytes: usize = parts.iter().flatten().flatten().map(|part| part.len()).sum();
         spare::reserve(&mut self.bytes, part_bytes + following.len());
@@ -292,23 +293,22 @@ impl Replies {
     }
 
     /// Lets the replies go that are in order. One that waits for the log becomes an error.
-    pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns, protocol: Protocol) {
-        let made_bytes = self.made_bytes();
-        let unsaved = std::mem::take(&mut self.unsaved);
-        self.unsent_claims.follow(&unsaved.replace_with_errors(
-            &mut self.bytes,
-            synced,
-            errors,
-            protocol,
-            &self.errors,
-        ));
-        self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
+    pub(super) fn refuse_unsaved(&mut self, synced: Lsn, errors: StandIns) {
+        let runs = self.unsaved.take(errors, |_, basis| basis.lsn > synced);
+        self.replace(runs);
         self.released = self.bytes.len();
         self.gates.clear();
         // Replies behind an awaited one may show unsaved writes too.
         if self.awaited.is_empty() {
             self.lsn = Lsn::default();
         }
+    }
+
+    /// Puts errors in the place of the replies that show a write, from this one of the bytes that were ever made on.
+    pub(super) fn refuse_from(&mut self, first_byte: u64, errors: StandIns) {
+        let first = first_byte.saturating_sub(self.removed_bytes) as usize;
+        let runs = self.unsaved.take(errors, |replies, _| replies.start >= first);
+        self.replace(runs);
     }
 
     /// Makes the replies since the last call wait for one sync together. The client has waited for them since then.
@@ -326,7 +326,6 @@ impl Replies {
         while let Some(gate) = self.gates.pop_front_if(|gate| gate.lsn <= synced) {
             self.released = gate.end;
         }
-        self.unsaved.forget_before(self.released);
     }
 
     /// What may go now, of the first `free_bytes` that were ever made.
@@ -339,6 +338,7 @@ impl Replies {
         self.sent += count;
         assert!(self.sent <= self.released, "more was sent than could be");
         self.unsent_claims.settle_before(self.sent);
+        self.unsaved.forget_before(self.sent);
         if self.sent < self.bytes.len() / 2 {
             return;
         }
@@ -384,7 +384,7 @@ impl Replies {
     }
 
     /// The numbers of the replies that are awaited.
-    pub fn awaited_numbers(&self) -> std::ops::Range<u64> {
+    pub fn awaited_numbers(&self) -> Range<u64> {
         self.first_awaited..self.first_awaited + self.awaited.len() as u64
     }
 

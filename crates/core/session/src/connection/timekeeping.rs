@@ -170,7 +170,7 @@ impl Session {
                 probe!("session: a connection answers for what has not come");
                 self.holding.give_up(&self.service.executor, now);
                 self.give_up_jobs();
-                self.replies.refuse_unsaved(self.service.executor.replica.synced(), StandIns::STALLED, self.protocol);
+                self.replies.refuse_unsaved(self.service.executor.replica.synced(), StandIns::STALLED);
             }
         }
     }

@@ -1,5 +1,5 @@
-//! Which of a connection's replies show something that may not be on disk, so that errors can stand in for them if the
-//! disk stalls or fails.
+//! Which of a connection's unsent replies show a write, so that errors can stand in for them if the disk stalls or fails, or if
+//! no second home can be told.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,6 +21,10 @@ pub(super) struct StandIns {
 
 impl StandIns {
     pub const STALLED: Self = Self { write: UNSAVED_WRITE, other: SLOW_DISK };
+    pub const PAUSED: Self = Self {
+        write: "UNCERTAIN the write is saved, but this cell was paused and the next leader may lack it",
+        other: "BEHIND this cell was paused, and the next leader may lack what the reply would show",
+    };
     pub const FAILED: Self = Self {
         write: "UNCERTAIN the cell's disk has failed, and may or may not have saved the write",
         other: "MISCONF the cell's disk has failed, and may not have saved what the reply would show",
@@ -41,6 +45,12 @@ pub(super) struct Replaced {
     pub new_end: usize,
 }
 
+/// Where an offset between two replies has come to lie.
+pub(super) fn moved(offset: usize, replaced: &[Replaced]) -> usize {
+    let earlier = &replaced[..replaced.partition_point(|it| it.old.end <= offset)];
+    earlier.last().map_or(offset, |last| offset - last.old.end + last.new_end)
+}
+
 /// Runs of replies in one buffer, in order.
 #[derive(Debug, Default)]
 pub(super) struct Unsaved(VecDeque<(Range<usize>, Basis)>);
@@ -48,7 +58,7 @@ pub(super) struct Unsaved(VecDeque<(Range<usize>, Basis)>);
 impl Unsaved {
     #[inline]
     pub fn note(&mut self, replies: Range<usize>, basis: Basis) {
-        if basis.lsn != Lsn::default() {
+        if basis.lsn != Lsn::default() || basis.is_write {
             self.0.push_back((replies, basis));
         }
     }
@@ -60,17 +70,13 @@ impl Unsaved {
             .extend(other.0.into_iter().map(|(replies, basis)| (replies.start + offset..replies.end + offset, basis)));
     }
 
+    /// Forgets those that have begun to leave.
     #[inline]
     pub fn forget_before(&mut self, offset: usize) {
-        while self.0.pop_front_if(|(replies, _)| replies.end <= offset).is_some() {}
+        while self.0.pop_front_if(|(replies, _)| replies.start < offset).is_some() {}
         if self.0.is_empty() {
             self.0.shrink_to(64);
         }
-    }
-
-    /// The buffer now ends at this offset, which lies between two runs.
-    pub fn forget_from(&mut self, offset: usize) {
-        self.0.retain(|(replies, _)| replies.end <= offset);
     }
 
     /// This much has been removed from the start of the buffer.
@@ -78,29 +84,44 @@ impl Unsaved {
         self.0.iter_mut().for_each(|(replies, _)| *replies = replies.start - count..replies.end - count);
     }
 
-    /// Puts an error in the place of each reply that needs more of the log than is synced.
-    pub fn replace_with_errors(
-        self,
-        buffer: &mut Vec<u8>,
-        synced: Lsn,
+    /// Takes the runs that are chosen, each with its error.
+    pub fn take(
+        &mut self,
         errors: StandIns,
-        protocol: Protocol,
-        counts: &ErrorCounts,
-    ) -> Vec<Replaced> {
-        let (old, mut copied, mut replaced) = (std::mem::take(buffer), 0, Vec::new());
-        for (replies, basis) in self.0.into_iter().filter(|(_, basis)| basis.lsn > synced) {
-            buffer.extend_from_slice(&old[copied..replies.start]);
-            copied = replies.start;
-            while copied < replies.end {
-                let before = buffer.len();
-                Reply::error(if basis.is_write { errors.write } else { errors.other }).write(protocol, buffer);
-                counts.note(&buffer[before..]);
-                let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
-                copied = reply.map_or(replies.end, |(_, length)| copied + length);
-            }
-            replaced.push(Replaced { old: replies, new_end: buffer.len() });
-        }
-        buffer.extend_from_slice(&old[copied..]);
-        replaced
+        is_chosen: impl Fn(&Range<usize>, Basis) -> bool,
+    ) -> Vec<(Range<usize>, &'static str)> {
+        let (chosen, others) = self.0.drain(..).partition(|(replies, basis)| is_chosen(replies, *basis));
+        self.0 = others;
+        let error = |basis: Basis| if basis.is_write { errors.write } else { errors.other };
+        chosen.into_iter().map(|(replies, basis)| (replies, error(basis))).collect()
     }
+
+    /// Moves them with their replies.
+    pub fn follow(&mut self, replaced: &[Replaced]) {
+        self.0.iter_mut().for_each(|(run, _)| *run = moved(run.start, replaced)..moved(run.end, replaced));
+    }
+}
+
+/// Puts its error in the place of each reply of these runs, which are in order.
+pub(super) fn replace_with_errors(
+    buffer: &mut Vec<u8>,
+    runs: Vec<(Range<usize>, &str)>,
+    counts: &ErrorCounts,
+) -> Vec<Replaced> {
+    let (old, mut copied, mut replaced) = (std::mem::take(buffer), 0, Vec::new());
+    for (replies, error) in runs {
+        buffer.extend_from_slice(&old[copied..replies.start]);
+        copied = replies.start;
+        while copied < replies.end {
+            let before = buffer.len();
+            // Both protocols write an error alike.
+            Reply::error(error.to_owned()).write(Protocol::Resp2, buffer);
+            counts.note(&buffer[before..]);
+            let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
+            copied = reply.map_or(replies.end, |(_, length)| copied + length);
+        }
+        replaced.push(Replaced { old: replies, new_end: buffer.len() });
+    }
+    buffer.extend_from_slice(&old[copied..]);
+    replaced
 }

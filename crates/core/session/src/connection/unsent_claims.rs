@@ -40,10 +40,9 @@ impl UnsentClaims {
         }
     }
 
-    /// Drops those whose replies start at this offset or later. Returns where the first did, from which on nothing may be sent.
-    pub fn drop_from(&mut self, offset: usize) -> Option<usize> {
-        let first = self.0.iter().position(|(place, _)| place.start >= Some(offset))?;
-        self.0.drain(first..).next()?.0.start
+    /// The replies that start at this offset or later.
+    pub fn replies_from(&self, offset: usize) -> impl Iterator<Item = Range<usize>> {
+        self.0.iter().filter_map(move |(place, _)| Some(place.start.filter(|start| *start >= offset)?..place.end))
     }
 
     /// Drops those for whose replies errors now stand in, and moves the others with theirs.

@@ -151,9 +151,9 @@ fn a_job_librarys_subscriber_is_closed_with_an_error_that_it_outlives() {
     let cases = [
         ("PSUBSCRIBE {jobs}/0.celery.pidbox", "-LOADING"),
         ("PSUBSCRIBE {jobs}/0.celeryev/worker.*", "-LOADING"),
-        ("SUBSCRIBE {jobs}celery-task-meta-7", "-LOADING"),
+        ("SUBSCRIBE {jobs}celery-task-meta-7", "-ERR"),
         ("SUBSCRIBE {rq}:pubsub:worker-1", "-LOADING"),
-        ("SUBSCRIBE news", "-ERR"),
+        ("SUBSCRIBE {chat}:pubsub:room", "-ERR"),
     ];
     let mut world = World::meshed(3);
     let listeners = cases.map(|(subscribe, _)| {

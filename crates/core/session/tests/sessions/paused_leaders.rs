@@ -47,9 +47,14 @@ fn the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on() {
         pass(&mut world, SECOND);
         let new = leader_among(&mut world, &others(old), "{t}k");
         assert!(world.is_paused(old));
-        assert_eq!(world.receive(client, write.split(';').count()), reply);
+        let given = world.receive(client, write.split(';').count());
+        let is_confirmed = given == reply;
+        assert!(is_confirmed || given.ends_with("-UNCERTAIN"), "{given}");
         let at_once = run_at_cluster_port(&mut world, new, read);
-        assert!(at_once == shown || at_once.starts_with('-'), "{at_once} after {write}, {pause_s} s, {is_sync_late}");
+        assert!(
+            !is_confirmed || at_once == shown || at_once.starts_with('-'),
+            "{at_once} after {write}, {pause_s} s, {is_sync_late}"
+        );
         world.hold(old, TaskKind::Send, false);
         pass(&mut world, SECOND * 5);
         assert_eq!(read_at(&mut world, &CORES, read), shown);
@@ -57,17 +62,19 @@ fn the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on() {
 }
 
 #[test]
-fn one_that_finds_itself_cut_off_answers_once_it_is_dark() {
-    let mut world = World::meshed(3);
-    let old = leader_among(&mut world, &CORES, "{t}k");
-    let client = world.connect_to_cluster_port(old);
-    world.cut(old, &others(old));
-    world.send(client, "SET {t}k new");
-    world.pass(STEP * 4);
-    world.pause(old, SECOND * 8);
-    world.pass(SECOND * 10);
-    assert_eq!(world.take(client), "");
-    assert_eq!(world.receive(client, 1), "OK");
+fn one_that_finds_itself_cut_off_gives_errors_before_its_client_would_send_again() {
+    for pause in [SECOND * 13 / 10, SECOND * 8] {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "{t}k");
+        let client = world.connect_to_cluster_port(old);
+        world.cut(old, &others(old));
+        world.send(client, "INCR {t}k; PING; GET {t}k");
+        world.pass(STEP * 4);
+        world.pause(old, pause);
+        world.pass(pause.max(SECOND * 26 / 10) + SECOND / 4);
+        assert_eq!(world.take(client), "-UNCERTAIN; PONG; -BEHIND");
+        assert_eq!(world.run_at(old, "GET {t}k"), "1");
+    }
 }
 
 /// A leader is killed that alone has a write, and the next sets and deletes its key. Returns what the key holds once the first is back.

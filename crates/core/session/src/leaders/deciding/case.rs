@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use cellmesh_crdt::protocol::V9;
 use cellmesh_crdt::{Blob, CellId, probe};
 use cellmesh_replica::Note;
 use cellmesh_types::Precedent;
@@ -90,7 +91,16 @@ impl Case {
     }
 
     /// The write that puts back the next piece, if any is left. No client can give its token, since that has no user.
-    pub fn next_return(&mut self) -> Option<Work> {
+    pub fn next_return(&mut self, executor: &Executor) -> Option<Work> {
+        if self.returned_count == 0 {
+            // Until the upgrade is finished, 0.8.0 may take this disk over, and would take the first piece for all.
+            let (elements_max, bytes_max) = if executor.replica.allows(V9) {
+                (PIECE_ELEMENTS_MAX, PIECE_BYTES_MAX)
+            } else {
+                (usize::MAX, usize::MAX)
+            };
+            self.pieces = self.pledge.undoing.pieces(elements_max, bytes_max);
+        }
         let piece = (self.returned_count..self.pieces.len()).find(|piece| self.untaken(*piece).next().is_some())?;
         self.returned_count = piece;
         let undoing = &self.pledge.undoing;

@@ -342,7 +342,7 @@ impl Returns {
             let position = case.pledged.position;
             let is_served = executor.view.load().serves(position);
             let home = if is_served { Some(&executor.cell) } else { succession_at(map, position).first().copied() };
-            match (case.next_return(), home) {
+            match (case.next_return(executor), home) {
                 (None, _) => self.end(executor, id),
                 (Some(work), Some(home)) => {
                     let bytes = work.request_bytes();

@@ -1,5 +1,6 @@
 //! Returns that are large, many, refused or late: each ends with its elements back, or says why not.
 
+use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::write_request;
 use cellmesh_session::Config;
 
@@ -86,6 +87,25 @@ fn no_piece_goes_back_twice_however_often_its_leader_restarts() {
     world.pass(SECOND * 20);
     assert!(restart_count >= 12, "{restart_count}");
     assert!(world.run_at(second, "LRANGE {q} 0 -1") == before);
+}
+
+/// The last release would take a first piece for the whole.
+#[test]
+fn a_return_is_one_write_until_the_upgrade_is_finished() {
+    let mut world = World::meshed(3);
+    for cell in CORES.into_iter().chain([FIELD]) {
+        let disk = MemoryDisk::default();
+        disk.keep_to_last_release();
+        world.reboot_on(cell, disk);
+        world.pass(SECOND * 20);
+    }
+    let [first] = homes_of(&world, "{q}");
+    fill(&mut world, first, true, (3000, 1));
+    pop_in_vain(&mut world, [first, FIELD], "LPOP {q} 3000");
+    let before = world[first].replica.last_dot().sequence;
+    world.pass(SECOND * 5);
+    assert_eq!(world.run_at(first, "LLEN {q}"), "3000");
+    assert_eq!(world[first].replica.last_dot().sequence, before + 1);
 }
 
 #[test]

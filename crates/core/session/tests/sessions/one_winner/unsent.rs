@@ -310,6 +310,23 @@ fn a_hang_up_before_the_disk_has_saved_the_pop_loses_nothing() {
 }
 
 #[test]
+fn a_client_that_closes_its_side_late_and_reads_on_gets_the_replies_behind_its_pops() {
+    let mut world = World::meshed(1);
+    let [home] = homes_of(&world, "{q}");
+    world.run_at(home, &format!("RPUSH {{q}} {} b; SADD {{q}}set m", "a".repeat(500)));
+    world.stick_disk(home, true);
+    let client = world.connect(home);
+    world.send(client, "LPOP {q}; SPOP {q}set; LPOP {q}; ECHO end");
+    world.pass(SECOND / 2);
+    world.hang_up(client);
+    world.pass(STEP * 2);
+    world.stick_disk(home, false);
+    assert_eq!(world.receive(client, 4), "-UNCERTAIN; m; -UNCERTAIN; end");
+    world.pass(SECOND * 5);
+    assert_eq!(world.run_at(home, "LLEN {q}"), "2");
+}
+
+#[test]
 fn a_pop_that_a_cell_runs_by_itself_goes_back_if_its_reply_does_not_leave() {
     for ((fill, show, pops), tag) in KINDS[2..].iter().cartesian_product(["{q}", "{own}"]) {
         let mut world = World::meshed(1);
