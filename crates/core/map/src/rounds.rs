@@ -33,6 +33,8 @@ pub enum RoundStep {
     Late(Vec<CellId>),
     /// Closes this round if it is still open, and the replica list is the one that the keeper heard from.
     Close(u64),
+    /// From protocol 9 on: makes this home the keeper, which cancels an open round.
+    Cede(CellId),
 }
 
 impl Map {
@@ -54,6 +56,13 @@ impl Map {
             if range.stretch != claim.stretch || self.keeper(range) != Some(home) {
                 continue;
             }
+            if let RoundStep::Cede(heir) = step
+                && range.member(heir).is_some_and(Member::is_active_home)
+            {
+                let rounds = Rounds { keeper: Some(heir.clone()), latest: range.rounds.latest, ..Rounds::default() };
+                self.range_mut(claim.stretch.start).rounds = rounds;
+                continue;
+            }
             let Rounds { keeper, latest, is_open, .. } = &range.rounds;
             // Only the home that opened a round can close it.
             let is_open = *is_open && keeper.as_ref() == Some(home);
@@ -65,7 +74,7 @@ impl Map {
                 RoundStep::Close(round) if is_open && round == *latest && claim.version == range.list_version => {
                     (round, false, None)
                 }
-                RoundStep::Open(_) | RoundStep::Close(_) => continue,
+                RoundStep::Open(_) | RoundStep::Close(_) | RoundStep::Cede(_) => continue,
             };
             let late = match step {
                 RoundStep::Late(late) => late.clone(),

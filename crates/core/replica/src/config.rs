@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::Derive;
 
-use crate::MakeIndexer;
+use crate::{IsTrace, MakeIndexer};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -48,6 +48,8 @@ pub struct Config {
     pub large_keys: LargeKeys,
     /// What goes in the indexes over many keys. Without it, the store's are deleted.
     pub make_indexer: Option<MakeIndexer>,
+    /// Which parts of other cells' writes a nearly full disk still takes.
+    pub is_trace: IsTrace,
     /// The keys that one step of building such an index reads.
     pub indexed_keys_max: usize,
     /// The size of the journals of changes.
@@ -118,6 +120,7 @@ impl Config {
             units_cached_by_scan_max: 4096,
             large_keys: LargeKeys { units_min, page_bytes_max: 2 * KIB, derive: None },
             make_indexer: None,
+            is_trace: |_, _| false,
             indexed_keys_max: 2048,
             journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },
             payload_apart_bytes_min: KIB,

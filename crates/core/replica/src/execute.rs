@@ -15,9 +15,9 @@ use crate::log::entry::Head;
 use crate::log::tail::Appended;
 use crate::numbering::EarlyNumbers;
 use crate::open_key::{OpenKey, Residence};
-use crate::reserve::Use;
 use crate::room::Allowance;
 use crate::scope::Served;
+use crate::uses::Use;
 use crate::{Lsn, Note, Notes, Refusal, Replica};
 
 /// Whether a command may write. A write that cannot be saved is refused before it runs.

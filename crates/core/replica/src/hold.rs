@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use cellmesh_crdt::Now;
 
 use crate::health::Health;
-use crate::reserve::Use;
+use crate::uses::Use;
 use crate::{Event, Refusal, Replica};
 
 /// While any is alive, clients' writes are refused as [`Refusal::Busy`].

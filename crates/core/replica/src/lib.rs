@@ -69,6 +69,7 @@ mod stow;
 mod undo;
 mod unsent;
 mod upgrade;
+mod uses;
 mod vouchers;
 mod waiters;
 mod watched_units;
@@ -114,6 +115,7 @@ pub use span_lock::SpanTurn;
 pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, SortedFiles, SortedWriter, Store, Table};
 pub use stow::Lot;
 pub use unsent::RemovalNames;
+pub use uses::IsTrace;
 pub use vouchers::{Claim, Keys, Signature, Voucher, VoucherChecker, VoucherGiver};
 pub use witness::{WriteWitness, witness_writes};
 

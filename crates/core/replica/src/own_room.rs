@@ -1,7 +1,8 @@
 //! The end of a field cell's disk, which is kept for its own clients.
 //!
 //! What other cells write can wait at a home, but a dark cell has nowhere else to put its own writes. So all that comes from
-//! others stops short of that room: merges first, and then the keys that reads fetch in their place. Deletions never stop.
+//! others stops short of that room: merges first, and then the keys that reads fetch in their place, and the writes that neighbours
+//! forward. Deletions never stop, and the traces that some of them leave have an [`Advance`].
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use cellmesh_crdt::{Frame, Tier};
 
 use crate::bookings::merged_bytes;
-use crate::reserve::{COPIES, Use};
+use crate::reserve::COPIES;
+use crate::uses::Use;
 use crate::{Refusal, Replica, Space};
 
 /// The room is this part of the disk, but no more than so much.
@@ -17,6 +19,8 @@ const DISK_SHARE: u64 = 10;
 const BYTES_MAX: u64 = 1 << 30;
 /// The log is freed for others' writes only if that gains this part of the room, since clients' writes wait meanwhile.
 const GAIN_SHARE_MIN: u64 = 64;
+/// This part of the room stays free beyond it, when all else from other cells has stopped. It is for the [`Advance`].
+const LAST_MARGIN_SHARE: u64 = 16;
 /// More than the room, with the most that a store copies at once.
 const AMPLE_BYTES: u64 = 4 << 30;
 
@@ -25,7 +29,7 @@ const AMPLE_BYTES: u64 = 4 << 30;
 pub enum Inflow {
     /// In frames or a fill.
     Merged,
-    /// Ahead of those, as fetched keys and receipts do.
+    /// Ahead of those, as fetched keys, receipts and forwarded writes do.
     Ahead,
 }
 
@@ -34,13 +38,35 @@ impl Space {
     pub fn floor_for(self, inflow: Inflow) -> u64 {
         let margin_share = match inflow {
             Inflow::Merged => 4,
-            Inflow::Ahead => 16,
+            Inflow::Ahead => LAST_MARGIN_SHARE,
         };
         self.own_bytes() + self.own_bytes() / margin_share
     }
 
     fn own_bytes(self) -> u64 {
         (self.total_bytes / DISK_SHARE).min(BYTES_MAX)
+    }
+}
+
+/// What the traces of other cells' removals have taken since there was last room for them.
+///
+/// Nothing tells beforehand whether a removal frees more than it leaves. So they may take a fixed amount however little is
+/// free, and whatever room they give back.
+#[derive(Default)]
+pub(crate) struct Advance {
+    taken_bytes: u64,
+    /// The most that has been free meanwhile.
+    free_bytes: u64,
+}
+
+impl Advance {
+    fn take(&mut self, space: Space, bytes: u64) -> Result<(), Refusal> {
+        self.taken_bytes = self.taken_bytes.saturating_sub(space.free_bytes.saturating_sub(self.free_bytes));
+        self.free_bytes = self.free_bytes.max(space.free_bytes);
+        // The last frame may pass the limit, or a large one would never fit.
+        (self.taken_bytes < space.own_bytes() / LAST_MARGIN_SHARE).then_some(()).ok_or(Refusal::DiskFull)?;
+        self.taken_bytes += bytes;
+        Ok(())
     }
 }
 
@@ -60,15 +86,15 @@ impl Replica {
     }
 
     /// What others' merges leave free beyond the disk's reserve.
-    pub(crate) fn kept_bytes(&self) -> usize {
+    pub fn kept_bytes(&self) -> usize {
         self.guarded_space().map_or(0, |space| space.floor_for(Inflow::Merged).saturating_sub(space.reserve_bytes))
             as usize
     }
 
     /// Whether so much of other cells' writes would leave the cell its own room, at least once the log is freed.
     pub fn has_room_for_others(&self, inflow: Inflow, bytes: usize) -> bool {
-        self.guarded_space()
-            .is_none_or(|space| self.check_room_for_others(space, inflow, bytes as u64) != Err(Refusal::DiskFull))
+        let checked = self.guarded_space().map_or(Ok(()), |it| self.check_room_for_others(it, inflow, bytes as u64));
+        checked.inspect_err(|refusal| self.count_if_unfit(refusal)) != Err(Refusal::DiskFull)
     }
 
     /// Whether so much of them may go to the store as sorted files. It later copies many of those in one go.
@@ -78,7 +104,7 @@ impl Replica {
 
     /// Has a key that is shut wait for the log to shrink, if its merge would otherwise take from the room. It never stops.
     pub(crate) fn pace_shut_key(&self) -> Result<(), Refusal> {
-        let unflushed_bytes = self.bookings.unflushed();
+        let unflushed_bytes = self.bookings().unflushed();
         let is_due = |space: Space| {
             space.free_bytes < space.floor_for(Inflow::Merged) + COPIES * unflushed_bytes
                 && unflushed_bytes >= space.own_bytes() / GAIN_SHARE_MIN
@@ -89,24 +115,40 @@ impl Replica {
     /// Books the room for what comes ahead of frames, if that leaves the cell its own.
     pub fn book_for_others(&self, bytes: usize) -> Result<(), Refusal> {
         let Some(space) = self.guarded_space() else { return Ok(()) };
-        self.let_in(space, Inflow::Ahead, bytes as u64).and_then(|_admission| self.book(bytes))
+        self.let_in(space, Inflow::Ahead, bytes as u64).and_then(|_admission| self.book_merged(bytes))
+    }
+
+    /// Books the room for a write that another cell has forwarded.
+    pub(crate) fn book_forwarded(&self, bytes: usize) -> Result<(), Refusal> {
+        if bytes > 0 && self.guarded_space().is_some() { self.book_for_others(bytes) } else { self.book(bytes) }
     }
 
     /// Keep what it returns until the frame is merged.
     pub(crate) fn admit_frame(&self, frame: &Frame, inflow: Inflow) -> Result<Option<Admission<'_>>, Refusal> {
-        match self.guarded_space() {
-            Some(space) if matches!(Use::of(frame), Use::Merging) => {
-                self.let_in(space, inflow, merged_bytes(&frame.keys) as u64).map(Some)
+        let Some(space) = self.guarded_space() else { return Ok(None) };
+        let bytes = merged_bytes(&frame.keys) as u64;
+        match self.use_of(frame) {
+            Use::Merging | Use::Saving => self.let_in(space, inflow, bytes).map(Some),
+            Use::Trading => self.let_in(space, Inflow::Ahead, bytes).map(Some),
+            Use::Tracing => {
+                match self.let_in(space, Inflow::Ahead, bytes) {
+                    Err(Refusal::DiskFull) => self.bookings().advance.lock().take(space, bytes)?,
+                    admission => admission.map(|_| self.bookings().add(bytes as usize))?,
+                }
+                Ok(None)
             }
-            _ => Ok(None),
+            Use::Freeing => Ok(None),
         }
     }
 
     fn let_in(&self, space: Space, inflow: Inflow, bytes: u64) -> Result<Admission<'_>, Refusal> {
-        let admitted = &self.bookings.admitted;
+        let admitted = &self.bookings().admitted;
         let (others, admission) = (admitted.fetch_add(bytes, Relaxed), Admission(admitted, bytes));
         match self.check_room_for_others(space, inflow, bytes + others) {
-            Ok(()) => Ok(admission),
+            Ok(()) => {
+                *self.bookings().advance.lock() = Advance::default();
+                Ok(admission)
+            }
             Err(Refusal::Busy) => Err(self.await_shrinking()),
             Err(refusal) => Err(refusal),
         }
@@ -116,9 +158,7 @@ impl Replica {
     fn check_room_for_others(&self, space: Space, inflow: Inflow, bytes: u64) -> Result<(), Refusal> {
         // A key that arrives in pieces cannot stop once it has begun to merge.
         let needed_bytes = space.floor_for(inflow) + self.staged_bytes() + COPIES * bytes;
-        let unflushed_bytes = self.bookings.unflushed();
-        let is_ample = space.free_bytes >= needed_bytes + COPIES * unflushed_bytes + AMPLE_BYTES;
-        let needed_bytes = needed_bytes + if is_ample { 0 } else { self.cache.backing.store.upkeep_bytes() };
+        let unflushed_bytes = self.bookings().unflushed();
         if space.free_bytes >= needed_bytes + COPIES * unflushed_bytes {
             return Ok(());
         }

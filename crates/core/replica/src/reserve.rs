@@ -1,5 +1,8 @@
 //! What a full disk still takes.
 //!
+//! The room that the store needs for its upkeep counts as taken, for all but the work that frees room. That waits only
+//! while the store needs the rest to give room back.
+//!
 //! A disk counts as full while it still has a *reserve* free. Merges may use the first part of that, since the homes of a
 //! range fill together and a deletion reaches them only behind the last writes. Work that frees room may use more. The rest
 //! is for the store, which needs room to give room back. The log is freed as the reserve is used, so that it never keeps it.
@@ -8,6 +11,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Frame, KeyDelta};
 
+use crate::uses::Use;
 use crate::{Event, Refusal, Replica};
 
 /// How many times its size in memory a change takes on disk before the log is trimmed: twice in the log, once in the store.
@@ -28,40 +32,26 @@ pub struct Space {
     pub total_bytes: u64,
 }
 
-impl Space {
-    /// What is free beyond the part of the reserve that this use must leave.
-    pub(crate) fn room_for(self, purpose: Use) -> u64 {
-        self.free_bytes.saturating_sub(self.reserve_bytes / 100 * purpose.percent_left())
-    }
-}
-
-/// What the reserve is wanted for.
-#[derive(Clone, Copy)]
-pub(crate) enum Use {
-    Merging,
-    /// Deletions, and the cell's own notes and upkeep, without which nothing expires.
-    Freeing,
-}
-
-impl Use {
-    pub fn of(frame: &Frame) -> Self {
-        let mut parts = frame.keys.iter().flat_map(|key| &key.units).flat_map(|unit| &unit.parts);
-        if parts.all(|part| part.versions.is_empty()) { Self::Freeing } else { Self::Merging }
-    }
-
-    /// How many hundredths of the reserve it must leave.
-    fn percent_left(self) -> u64 {
-        match self {
-            Self::Merging => 60,
-            Self::Freeing => 25,
-        }
-    }
-}
-
 impl Replica {
-    /// How much room the disk has, if that can be told.
+    /// How much room the disk has beside that for the store's upkeep, if that can be told.
     pub fn space(&self) -> Option<Space> {
-        self.log.segments.device.space()
+        let space = self.log.segments.device.space()?;
+        Some(Space { free_bytes: space.free_bytes.saturating_sub(self.upkeep_bytes() as u64), ..space })
+    }
+
+    pub(crate) fn upkeep_bytes(&self) -> usize {
+        self.cache.backing.store.upkeep_bytes() as usize
+    }
+
+    /// Whether so many more bytes would leave the disk short of full.
+    pub(crate) fn has_room(&self, bytes: usize) -> bool {
+        self.log.segments.device.has_room(bytes + self.upkeep_bytes())
+    }
+
+    /// What is free beyond the part of the reserve that this use must leave, if that can be told.
+    pub(crate) fn room_for(&self, purpose: Use) -> Option<u64> {
+        let space = if purpose.adds_values() { self.space() } else { self.log.segments.device.space() }?;
+        Some(space.free_bytes.saturating_sub(space.reserve_bytes / 100 * purpose.percent_left()))
     }
 
     /// Why what is in the log may not be synced for more than a moment, if so.
@@ -77,7 +67,8 @@ impl Replica {
 
     /// The same for the cell's own small records, which never wait.
     pub(crate) fn check_reserve_for_notes(&self) -> Result<(), Refusal> {
-        self.check_reserve(Use::Freeing).or_else(|_| self.health())
+        let has_room = || self.check_saving().is_ok() && self.leaves_reserve(Use::Freeing, 0);
+        self.health().or_else(|refusal| has_room().then_some(()).ok_or(refusal))
     }
 
     /// The same for the receipts that come ahead of other cells' writes.
@@ -112,7 +103,7 @@ impl Replica {
     /// [`Self::check_open_for`] for one frame. Large ones can fill the log faster than it is found to be too large, and then leave the store
     /// no room for the flush that would free it. So they wait for that flush.
     pub(crate) fn check_open_for_frame(&self, frame: &Frame) -> Result<(), Refusal> {
-        self.check_open_for(Use::of(frame))?;
+        self.check_open_for(self.use_of(frame))?;
         let bytes: usize = frame.keys.iter().map(KeyDelta::content_bytes).sum();
         if bytes >= WATCHED_FRAME_BYTES_MIN { self.check_room_for_piece(frame) } else { Ok(()) }
     }
@@ -129,8 +120,8 @@ impl Replica {
 
     /// Why the next such piece must wait, if it must.
     pub(crate) fn check_room_for_piece(&self, frame: &Frame) -> Result<(), Refusal> {
-        self.check_reserve(Use::of(frame))?;
-        if self.health().is_ok() && (self.owes_more_than_fits() || !self.log.segments.device.has_room(0)) {
+        self.check_reserve(self.use_of(frame))?;
+        if self.health().is_ok() && (self.owes_more_than_fits() || !self.has_room(0)) {
             self.health.announce(Event::SpareNeeded);
             return Err(Refusal::Busy);
         }
@@ -153,8 +144,15 @@ impl Replica {
         let tail = self.log.tail.lock();
         let (unstored_bytes, has_logged) = (tail.dirty_bytes + tail.cut_bytes, tail.lsn() > *self.freed_log.lock());
         drop(tail);
-        if self.leaves_reserve(purpose, COPIES * unstored_bytes as u64) {
-            Ok(())
+        let owed_bytes = COPIES * unstored_bytes as u64;
+        if self.leaves_reserve(purpose, owed_bytes) {
+            let store = &self.cache.backing.store;
+            let can_reclaim = purpose.adds_values()
+                || self.leaves_reserve(purpose, owed_bytes + store.reclaiming_bytes(unstored_bytes as u64));
+            can_reclaim.then_some(()).ok_or_else(|| {
+                self.health.announce(Event::WriteBackDue);
+                Refusal::Busy
+            })
         } else if has_logged && self.space().is_some() {
             self.health.announce(Event::WriteBackDue);
             Err(Refusal::Busy)
@@ -164,7 +162,7 @@ impl Replica {
     }
 
     fn leaves_reserve(&self, purpose: Use, bytes: u64) -> bool {
-        self.space().is_some_and(|space| space.room_for(purpose) > bytes)
+        self.room_for(purpose).is_some_and(|room_bytes| room_bytes > bytes)
     }
 
     /// Gives the reserve back what the log has taken of it. That also shows whether the disk takes any writes at all.
@@ -178,6 +176,9 @@ impl Replica {
             self.shrink_log()?;
             *self.freed_log.lock() = appended;
             self.health.note_saving();
+        } else {
+            // The store may have given room back.
+            self.health.announce(Event::Relieved);
         }
         Ok(())
     }

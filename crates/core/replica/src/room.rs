@@ -33,6 +33,8 @@ pub(crate) struct Allowance<'a> {
     room_bytes: usize,
     /// Whether it is a client's write that may do more than take away.
     pub adds_data: bool,
+    /// Whether that client is another cell's.
+    is_forwarded: Cell<bool>,
     /// All that it needs but for the largest thing, and that thing. One value may have to wait, but can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
     /// What the parts take that it has written of one value. Together they count as one thing.
@@ -74,6 +76,11 @@ impl Notes<'_> {
         Ok(())
     }
 
+    /// Says whether the command is for another cell's client. It then leaves a field cell its own room.
+    pub fn set_forwarded(&self, is_forwarded: bool) {
+        self.glimpses.iter().for_each(|glimpses| glimpses.allowance.is_forwarded.set(is_forwarded));
+    }
+
     /// Ends the command here, and restores its keys.
     pub fn abandon(&self, refusal: Refusal) -> ! {
         abandon(refusal)
@@ -88,6 +95,7 @@ impl<'a> Allowance<'a> {
             replica,
             room_bytes,
             adds_data: false,
+            is_forwarded: Cell::new(false),
             needed_bytes,
             value_bytes,
             program_bytes,
@@ -147,7 +155,8 @@ impl<'a> Allowance<'a> {
     /// Books the room on the disk for what the command has changed, unless it may use the reserve.
     #[inline]
     pub fn book(&self) -> Result<(), Refusal> {
-        if self.adds_data { self.replica.book(self.logged_bytes.get()) } else { Ok(()) }
+        let book = if self.is_forwarded.get() { Replica::book_forwarded } else { Replica::book };
+        if self.adds_data { book(self.replica, self.logged_bytes.get()) } else { Ok(()) }
     }
 
     /// Notes the size of a value that the command changes or removes.

@@ -230,7 +230,7 @@ impl Replica {
         let (all, (positions, payloads)): (Vec<_>, (Vec<_>, Vec<_>)) = found.into_iter().unzip();
         // A compaction may copy them.
         let bytes = 2 * payloads.iter().map(|it| it.len()).sum::<usize>();
-        let has_room = self.log.segments.device.has_room(bytes) && self.may_ingest(bytes as u64);
+        let has_room = self.has_room(bytes) && self.may_ingest(bytes as u64);
         // A flush for each lot would leave a busy store more small files than it can compact.
         let needs_no_flush = |(first, last): (&Stowed, &Stowed)| {
             !self.cache.backing.store.has_unflushed_payloads(&first.head[..]..&last.head[..])

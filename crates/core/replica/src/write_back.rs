@@ -232,7 +232,7 @@ impl Replica {
 
     fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
         let _trimming = self.write_backs.trimming.lock();
-        let booked = self.bookings.booked();
+        let booked = self.bookings().booked();
         self.write_back()?;
         let (lsn, epoch) = (self.stored.lock().lsn, self.cache.stored_epoch());
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.log.segments.trim(lsn, spare_bytes_max));
@@ -249,15 +249,16 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
-        if self.bookings.take_wish()
-            || self.log.segments.is_too_large(self.kept_bytes())
+        self.look_for_order_room();
+        if self.bookings().take_wish()
+            || self.log.segments.is_too_large(self.kept_bytes() + self.upkeep_bytes())
             || (self.health().is_ok() && self.owes_more_than_fits())
         {
             // The log would take the room that the store is about to need.
             let _hold = self.hold_writes();
             self.shrink_log()?;
         }
-        if !self.log.segments.has_room_for_spare() {
+        if !self.log.segments.has_room_for_spare(self.upkeep_bytes()) {
             self.health.set_disk_full(true);
             self.free_reserve()?;
             return Err(Refusal::DiskFull);

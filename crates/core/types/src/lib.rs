@@ -42,6 +42,7 @@ pub mod stock;
 mod stream;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod traces;
 mod undoing;
 mod value;
 
@@ -70,4 +71,5 @@ pub use once::{Recorder, settle_repeats};
 pub use precedents::{Precedence, Precedent};
 pub use revival::Merged;
 pub use rights::KeyUse;
+pub use traces::is_trace;
 pub use undoing::{Place, Popped, Undoing};

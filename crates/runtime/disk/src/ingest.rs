@@ -20,8 +20,8 @@ use rocksdb::IngestExternalFileOptions;
 use crate::aside::names_in;
 use crate::folder::ignore_missing;
 use crate::rocks::{RocksStore, family, file_name, storage_error};
-use crate::segment_files::{free_bytes, reserve_bytes};
 use crate::sorted_files::Docked;
+use crate::volume::{free_bytes, reserve_bytes};
 use crate::{StoreConfig, manifest};
 
 /// The marker's row in the table of notes.
@@ -76,7 +76,7 @@ impl RocksStore {
         spans: &Spans,
     ) -> Result<(), StorageError> {
         let (mut docked, folder) = (Vec::from_iter(files.into_iter().flat_map(unpack)), self.database().path());
-        if free_bytes(folder)? < reserve_bytes(folder) / 2 {
+        if free_bytes(folder) < reserve_bytes(folder) / 2 {
             return Err(StorageError::Full);
         }
         let files = list(&docked);

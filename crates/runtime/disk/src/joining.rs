@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::blob_files::BlobFile;
 use crate::rocks::RocksStore;
-use crate::segment_files::has_room_for;
+use crate::volume::has_room_for;
 
 /// At least so many are joined at a time.
 const FILES_MIN: usize = 8;
@@ -53,7 +53,7 @@ impl Joiner {
             files.retain(|file| file.bytes < full_bytes / SMALL_SHARE && !self.emptied.contains(file));
             (self.due, self.fewest_files) = (choose(files), count);
         }
-        if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes) {
+        if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes + store.upkeep_bytes()) {
             self.due.clear();
             return Ok(None);
         }

@@ -22,6 +22,8 @@ mod segment_files;
 mod sizes;
 mod sorted_files;
 mod spares;
+mod upkeep;
+mod volume;
 mod waits;
 
 pub use folder::Disk;

@@ -11,12 +11,14 @@ use rocksdb::{
 use rustix::process::{Resource, getrlimit};
 
 use crate::rocks::Written;
-use crate::segment_files::reserve_bytes;
 use crate::sorted_files::Dock;
+use crate::volume::{reserve_bytes, space_of};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
+/// A compaction then needs a sixteenth of the disk.
+const MEMTABLES_PER_DISK: u64 = 320;
 /// A table's flushed files are sorted into its levels once there are this many, or once they are as large as the first level.
 ///
 /// Each time, all of that level is rewritten, so files that add little to it wait longer. But each new key asks every file.
@@ -43,11 +45,19 @@ pub struct StoreConfig {
     pub reader_threads_max: usize,
     /// How long a busy store with room leaves emptied ranges as they are. Compacting any of them rewrites all of the first level.
     pub cleared_patience: Duration,
+    /// The most that a memtable takes, whatever the memory. Files and levels follow it, and so does what a compaction copies.
+    pub memtable_bytes_max: usize,
 }
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        Self { memory_bytes: 256 * MIB, background_jobs: 2, reader_threads_max: 8, cleared_patience: Duration::ZERO }
+        Self {
+            memory_bytes: 256 * MIB,
+            background_jobs: 2,
+            reader_threads_max: 8,
+            cleared_patience: Duration::ZERO,
+            memtable_bytes_max: 128 * MIB,
+        }
     }
 }
 
@@ -59,21 +69,34 @@ pub(crate) struct FirstLevel {
 }
 
 impl StoreConfig {
+    /// The same, where the room that is [kept for compactions](crate::upkeep) is a small part of this folder's disk.
+    pub(crate) fn fitted_to(&self, folder: &Path) -> Self {
+        let fitting_bytes = space_of(folder).map_or(usize::MAX, |it| (it.total_bytes / MEMTABLES_PER_DISK) as usize);
+        Self { memtable_bytes_max: self.memtable_bytes_max.min(fitting_bytes).max(MIB), ..self.clone() }
+    }
+
     /// A table has two memtables at most, and each may be overrun by one batch.
     fn memtable_bytes(&self) -> usize {
-        (self.memory_bytes / 5).clamp(MIB, 128 * MIB)
+        (self.memory_bytes / 5).min(self.memtable_bytes_max).max(MIB)
     }
 
     /// The size of the first level of items while flushes have few of them, and while they fill the memtables.
     ///
     /// Every few flushes rewrite that whole level, so it should be about as large as what they add to it.
     fn first_level_bytes(&self) -> [u64; 2] {
-        [self.memtable_bytes().max(4 * MIB), (4 * self.memtable_bytes()).max(32 * MIB)].map(|bytes| bytes as u64)
+        let at_least = |bytes: usize| self.memtable_bytes().max(bytes.min(self.memtable_bytes_max)) as u64;
+        [at_least(4 * MIB), 4 * at_least(8 * MIB)]
     }
 
     /// About the most that one compaction takes in: the first level and the flushed files, or a file and those below it.
     pub(crate) fn compaction_bytes_max(&self) -> u64 {
         4 * self.first_level_bytes()[1]
+    }
+
+    /// How much of the next level a new table may overlap. While compactions are [paused](crate::upkeep), the reserve holds that.
+    pub(crate) fn overlap_bytes(&self, folder: &Path, is_paused: bool) -> u64 {
+        let usual_bytes = self.compaction_bytes_max() / 4 * 3;
+        if is_paused { usual_bytes.min(reserve_bytes(folder) / 2) } else { usual_bytes }
     }
 
     /// About the largest blob file that a flush makes.
@@ -98,6 +121,11 @@ impl StoreConfig {
 
     /// The options of the database and of its tables.
     pub(crate) fn options(&self, folder: &Path) -> (Options, Vec<ColumnFamilyDescriptor>) {
+        self.options_with(folder, false)
+    }
+
+    /// The same, where the compactions of items may be [paused](crate::upkeep).
+    pub(crate) fn options_with(&self, folder: &Path, is_paused: bool) -> (Options, Vec<ColumnFamilyDescriptor>) {
         let blob_file_bytes = blob_file_bytes(folder);
         // Memtables take their room from the block cache, which has it all while little is written.
         let cache = Cache::new_lru_cache(self.memory_bytes);
@@ -105,8 +133,14 @@ impl StoreConfig {
             WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
         let mut database = database(self);
         database.set_write_buffer_manager(&memtables);
-        let describe =
-            |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table, blob_file_bytes));
+        let describe = |table| {
+            let mut options = table_options(self, &cache, table, blob_file_bytes);
+            if table == Table::Items {
+                options.set_disable_auto_compactions(is_paused);
+                options.set_max_compaction_bytes(self.overlap_bytes(folder, is_paused));
+            }
+            ColumnFamilyDescriptor::new(table_name(table), options)
+        };
         (database, Table::ALL.map(describe).into())
     }
 

@@ -10,6 +10,7 @@
 //! and rewrite a whole level for a flush of a hundred rows.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::{Replica, StorageError, Store, Table};
@@ -19,7 +20,7 @@ use crate::blob_files::BlobFile;
 use crate::joining::Joiner;
 use crate::options::table_name;
 use crate::rocks::{RocksStore, Written, family, holds_payloads, storage_error};
-use crate::segment_files::{free_bytes, is_short_of_room};
+use crate::volume::{free_bytes, is_short_of_room, reserve_bytes};
 
 /// Blob files are emptied once this many hundredths of them are garbage, or on a disk with little room at least this many.
 const GARBAGE_PERCENT_MAX: u64 = 40;
@@ -51,6 +52,8 @@ pub(crate) struct Reclaimer {
     items: Written,
     /// When the last sweep that only looked ended, and how long it took.
     last_look: (Instant, Duration),
+    /// What was unswept when the last sweep of the items began.
+    swept_bytes: u64,
     joiner: Joiner,
     /// How many files have been joined since a sweep last freed such, and the store's sequence number after that.
     joined: (u64, u64),
@@ -87,6 +90,7 @@ impl Reclaimer {
             payloads: unknown,
             items: unknown,
             last_look: (Instant::now(), Duration::ZERO),
+            swept_bytes: 0,
             joiner: Joiner::default(),
             joined: (0, 0),
         }
@@ -106,7 +110,9 @@ impl Reclaimer {
         sweep.took += began.elapsed();
         if has_more {
             self.sweep = Some(sweep);
-        } else if sweep.last_emptied.is_none() && sweep.table == Table::Payloads {
+        } else if sweep.table == Table::Items {
+            store.unswept_bytes.fetch_sub(self.swept_bytes, Ordering::Relaxed);
+        } else if sweep.last_emptied.is_none() {
             self.last_look = (Instant::now(), sweep.took);
         } else if sweep.last_emptied.is_some()
             && BlobFile::list(&self.folder)?.first().map(|it| it.number) <= sweep.last_emptied
@@ -120,7 +126,7 @@ impl Reclaimer {
     fn due_sweep(&mut self, store: &RocksStore) -> Result<Option<Sweep>, StorageError> {
         self.payloads += store.take_flushed(Table::Payloads);
         self.items += store.take_flushed(Table::Items);
-        let (free_bytes, is_short) = (free_bytes(&self.folder)?, is_short_of_room(&self.folder, store.upkeep_bytes()));
+        let (free_bytes, is_short) = (free_bytes(&self.folder), is_short_of_room(&self.folder, store.upkeep_bytes()));
         let [all_bytes, garbage_bytes, rows] =
             ["rocksdb.live-blob-file-size", "rocksdb.live-blob-file-garbage-size", "rocksdb.estimate-num-keys"]
                 .map(|name| store.property(Table::Payloads, name));
@@ -138,7 +144,9 @@ impl Reclaimer {
             unknown_bytes > allowed_of(all_bytes + table_bytes) / 4 || (unknown_bytes > 0 && (is_short || has_rested));
         let sweep =
             |table| Sweep { table, from: Vec::new(), last_emptied: None, is_thorough: false, took: Duration::ZERO };
-        let room_bytes = free_bytes / ROOM_SHARE;
+        // A compaction of the items may run meanwhile.
+        let kept_bytes = store.upkeep_bytes().min(free_bytes.saturating_sub(reserve_bytes(&self.folder)));
+        let room_bytes = (free_bytes - kept_bytes) / ROOM_SHARE;
         let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };
         let frees_joined = self.joined.0 > (table_bytes / TABLE_BYTES_PER_JOINED_FILE).min(store.blob_file_count() / 2)
             && store.property(Table::Payloads, "rocksdb.oldest-snapshot-sequence") >= self.joined.1
@@ -153,7 +161,14 @@ impl Reclaimer {
             return Ok(Some(Sweep { last_emptied, is_thorough, ..sweep(Table::Payloads) }));
         }
         // RocksDB compacts the items as they grow, which they do not on a full disk.
-        let are_items_due = (is_short && self.items.deletions > 0) || self.may_deletions_hide_much(store)?;
+        let unswept_bytes = store.unswept_bytes.load(Ordering::Relaxed);
+        let is_much_unswept = unswept_bytes > reserve_bytes(&self.folder) / 8;
+        let are_items_due =
+            (is_short && (self.items.deletions > 0 || is_much_unswept)) || self.may_deletions_hide_much(store)?;
+        self.swept_bytes = unswept_bytes;
+        if !is_short && !are_items_due {
+            store.unswept_bytes.fetch_sub(unswept_bytes, Ordering::Relaxed);
+        }
         Ok(are_items_due.then(|| self.items = Written::default()).map(|()| sweep(Table::Items)))
     }
 
@@ -182,8 +197,9 @@ impl Reclaimer {
 
     /// Returns whether the sweep goes on.
     fn compact_next(&self, sweep: &mut Sweep, store: &RocksStore) -> Result<bool, StorageError> {
-        let (database, files) = (store.database(), tables(store, sweep.table)?);
-        let mut ends = Vec::from_iter(files.filter_map(|file| Some((file.end_key.clone()?, holds_payloads(&file)))));
+        let (database, files) = (store.database(), Vec::from_iter(tables(store, sweep.table)?));
+        let mut ends =
+            Vec::from_iter(files.iter().filter_map(|file| Some((file.end_key.clone()?, holds_payloads(file)))));
         ends.retain(|(end, _)| *end >= sweep.from);
         ends.sort_unstable();
         let is_tight = sweep.table == Table::Items && is_short_of_room(&self.folder, store.upkeep_bytes());
@@ -203,7 +219,12 @@ impl Reclaimer {
         if sweep.is_thorough {
             options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         }
-        database.compact_range_cf_opt(family, Some(&sweep.from), Some(last), &options);
+        // No other compaction may take its room.
+        options.set_exclusive_manual_compaction(is_tight);
+        store.steer_compactions();
+        if !is_tight || store.can_compact(&files, &(&sweep.from[..]..=&last[..])) {
+            database.compact_range_cf_opt(family, Some(&sweep.from), Some(last), &options);
+        }
         if sweep.last_emptied.is_some() {
             set(&[("enable_blob_garbage_collection", "false")])?;
         }

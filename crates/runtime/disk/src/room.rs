@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use cellmesh_replica::{StorageError, Table};
 
 use crate::rocks::RocksStore;
-use crate::segment_files::{free_bytes, reserve_bytes};
+use crate::volume::{free_bytes, reserve_bytes};
 
 /// What an opening writes.
 pub(crate) const OPENING_BYTES: u64 = 1 << 20;
@@ -39,7 +39,7 @@ impl RocksStore {
             let file = File::create(folder.join("trial"))?;
             fs::remove_file(folder.join("trial")).and_then(|()| fill(file, bytes))
         };
-        free_bytes(folder).is_ok_and(|free| free > bytes + reserve_bytes(folder) / 4) && trial().is_ok()
+        free_bytes(folder) > bytes + reserve_bytes(folder) / 4 && trial().is_ok()
     }
 
     /// Gives up on a store that has gone on calling the disk full from one look that found room to the next.

@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cellmesh_durable::{Pinned, named, sync, sync_name};
-use cellmesh_replica::{Inflow, LogDevice, Lsn, Space, StorageError};
+use cellmesh_replica::{LogDevice, Lsn, Space, StorageError};
 use parking_lot::{Mutex, RwLock};
 
 use crate::aside::make_way;
 use crate::folder::ignore_missing;
 use crate::progress::Progress;
+use crate::volume::{has_room_for, space_of};
 
 pub(crate) const FOLDER: &str = "log";
 pub(crate) const DAMAGED_FOLDER: &str = "log.damaged";
@@ -25,15 +26,9 @@ const FILL_BYTES: usize = 256 << 10;
 const BULK_SYNC_BYTES_MIN: usize = 128 << 10;
 /// The most bytes in one write.
 const PIECE_BYTES: usize = 2 << 20;
-/// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
-/// the writes that are under way, for the store to flush them, and for deleting.
-const RESERVE_BYTES: u64 = 256 << 20;
-/// On a disk with few inodes left, so many stand for the reserve, so that it counts as full before a file cannot be made.
-const RESERVE_INODES: u64 = 128;
-const FEW_INODES: u64 = 32 * RESERVE_INODES;
 /// Merges ask for the free space several times for each frame. While there is this much, an answer holds for this long.
-const AMPLE_BYTES: u64 = 4 << 30;
-const AMPLE_TIME: Duration = Duration::from_millis(100);
+pub(crate) const AMPLE_BYTES: u64 = 4 << 30;
+pub(crate) const AMPLE_TIME: Duration = Duration::from_millis(100);
 
 /// A replica's log device.
 pub(crate) struct SegmentFiles {
@@ -76,37 +71,6 @@ impl Writer {
         }
         Ok(())
     }
-}
-
-pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
-    space_of(folder).map(|space| space.free_bytes)
-}
-
-/// The free space below which the disk counts as full.
-pub(crate) fn reserve_bytes(folder: &Path) -> u64 {
-    space_of(folder).map_or(RESERVE_BYTES, |space| space.reserve_bytes)
-}
-
-pub(crate) fn space_of(folder: &Path) -> io::Result<Space> {
-    let disk = rustix::fs::statvfs(folder)?;
-    let total_bytes = disk.f_blocks * disk.f_frsize;
-    let (mut free_bytes, reserve_bytes) = (disk.f_bavail * disk.f_frsize, RESERVE_BYTES.min(total_bytes / 20));
-    // A file system that makes inodes as it needs them counts none.
-    if disk.f_files > 0 && disk.f_favail < FEW_INODES {
-        free_bytes = free_bytes.min(disk.f_favail * reserve_bytes / RESERVE_INODES);
-    }
-    Ok(Space { free_bytes, reserve_bytes, total_bytes })
-}
-
-/// Whether a field cell with this disk would soon merge no more. Room that can be given back is then worth any work.
-pub(crate) fn is_short_of_room(folder: &Path, upkeep_bytes: u64) -> bool {
-    space_of(folder).is_ok_and(|space| space.free_bytes < space.floor_for(Inflow::Merged) / 2 * 3 + upkeep_bytes)
-}
-
-/// Whether so many more bytes would leave the reserve free.
-pub(crate) fn has_room_for(folder: &Path, bytes: u64) -> bool {
-    // Where the free space cannot be told, the writes themselves will tell.
-    free_bytes(folder).map_or(true, |free_bytes| free_bytes >= bytes + reserve_bytes(folder))
 }
 
 /// Reads a file, with zeros for each page that the disk cannot give. Checksums then tell whether those mattered.
@@ -255,7 +219,7 @@ impl LogDevice for SegmentFiles {
     fn space(&self) -> Option<Space> {
         let known = self.ample_space.lock().filter(|(at, _)| at.elapsed() < AMPLE_TIME);
         known.map(|(_, space)| space).or_else(|| {
-            let space = space_of(&self.folder.read()).ok()?;
+            let space = space_of(&self.folder.read())?;
             *self.ample_space.lock() = (space.free_bytes >= AMPLE_BYTES).then(|| (Instant::now(), space));
             Some(space)
         })

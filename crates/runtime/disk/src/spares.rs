@@ -15,16 +15,16 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cellmesh_durable::sync;
-use cellmesh_replica::Table;
-use rocksdb::DB;
+use cellmesh_replica::{Store, Table};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::aside::names_in;
 use crate::manifest;
 use crate::options::table_name;
 use crate::parity::{Pages, parity_bytes};
-use crate::rocks::{file_name, holds_payloads};
-use crate::segment_files::{has_room_for, read_past_bad_sectors};
+use crate::rocks::{RocksStore, file_name, holds_payloads};
+use crate::segment_files::read_past_bad_sectors;
+use crate::volume::has_room_for;
 
 /// The folder within the store's, so that the spares never outlast their store.
 pub const SPARES: &str = "spares";
@@ -40,6 +40,8 @@ const BLOB_END_BYTES: u64 = 4096;
 const ITEMS_END_BYTES_MIN: u64 = 1 << 20;
 const PAYLOADS_END_BYTES_MIN: u64 = 128 << 10;
 const ITEMS_END_SHARE: u64 = 16;
+/// A small disk has small tables, and keeps this share of a full one.
+const SMALL_ITEMS_END_SHARE: u64 = 8;
 /// One call reads about this much, so that a large store that has no spares yet does not hold up a stop.
 const STEP_BYTES: u64 = 64 << 20;
 const PIECE_BYTES: u64 = 256 << 10;
@@ -97,11 +99,14 @@ impl Spares {
     }
 
     /// Makes those that are due, the latest files first, and deletes the rest. Returns whether more are due.
-    pub fn keep(mut self, database: &DB) -> io::Result<bool> {
-        let (wanted, mut read_bytes) = (self.wanted(database)?, 0);
+    ///
+    /// Those of large tables leave `kept_bytes` free, which a field cell's own writes need more.
+    pub fn keep(mut self, store: &RocksStore, kept_bytes: u64) -> io::Result<bool> {
+        let (wanted, mut read_bytes) = (self.wanted(store)?, 0);
         self.forget_all_but(&wanted)?;
         for (file, &Worth { length, end_bytes, has_parity }) in wanted.iter().rev() {
-            let has_room = |bytes| has_room_for(&self.store, bytes);
+            let kept_bytes = if has_parity { kept_bytes } else { 0 };
+            let has_room = |bytes| has_room_for(&self.store, bytes + store.upkeep_bytes() + kept_bytes);
             let is_spare_due = self.lengths.get(file) < Some(&length) && has_room(end_bytes.min(length));
             let is_parity_due =
                 has_parity && !self.parities.contains(file) && has_room(end_bytes + parity_bytes(length));
@@ -124,16 +129,17 @@ impl Spares {
     }
 
     /// Deletes the spares of files that are gone. It must follow each opening, since their numbers may be used again.
-    pub fn forget_stale(mut self, database: &DB) -> io::Result<()> {
-        self.forget_all_but(&self.wanted(database)?)
+    pub fn forget_stale(mut self, store: &RocksStore) -> io::Result<()> {
+        self.forget_all_but(&self.wanted(store)?)
     }
 
-    fn wanted(&self, database: &DB) -> io::Result<Wanted> {
+    fn wanted(&self, store: &RocksStore) -> io::Result<Wanted> {
+        let end_bytes_min = ITEMS_END_BYTES_MIN.min(store.config.memtable_bytes_max as u64 / SMALL_ITEMS_END_SHARE);
         let mut wanted = Wanted::new();
-        for table in database.live_files().map_err(io::Error::other)? {
+        for table in store.database().live_files().map_err(io::Error::other)? {
             let (length, is_items) = (table.size as u64, table.column_family_name == table_name(Table::Items));
             let end_bytes = if is_items {
-                ITEMS_END_BYTES_MIN.max(length / ITEMS_END_SHARE)
+                end_bytes_min.max(length / ITEMS_END_SHARE)
             } else if holds_payloads(&table) {
                 PAYLOADS_END_BYTES_MIN.max(length / ITEMS_END_SHARE)
             } else {

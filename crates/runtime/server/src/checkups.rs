@@ -1,7 +1,6 @@
 //! Looks at this cell's disk, vote and unsent writes every few seconds, so that the mesh can tell the fleet.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Knowledge, Position, Spans, Tier};
@@ -21,7 +20,6 @@ pub(crate) struct Checkups {
     pub storage: Storage,
     pub syncer: Syncer,
     pub unsent: Unsent,
-    pub data_path: PathBuf,
     pub tier: Tier,
 }
 
@@ -32,8 +30,8 @@ struct Progress {
     saved: Arc<Knowledge>,
 }
 
-pub(crate) fn disk_free_bytes(data_path: &Path) -> Option<u64> {
-    rustix::fs::statvfs(data_path).ok().map(|space| space.f_bavail * space.f_frsize)
+pub(crate) fn disk_free_bytes(storage: &Storage) -> Option<u64> {
+    storage.replica().space().map(|space| space.free_bytes)
 }
 
 impl Checkups {
@@ -58,7 +56,7 @@ impl Checkups {
         let log_end = consensus.filter(|_| !electorate.is_empty()).map(|consensus| consensus.log_end());
         Checkup {
             is_writable,
-            disk_free_bytes: disk_free_bytes(&self.data_path),
+            disk_free_bytes: disk_free_bytes(&self.storage),
             is_stuck: self.is_stuck(progress, &view),
             unserved: if self.tier == Tier::Core { unserved(&view) } else { Vec::new() },
             electorate,

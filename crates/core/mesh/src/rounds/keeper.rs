@@ -177,7 +177,10 @@ impl Keeper {
             return Ok(None);
         }
         let Some(before_ms) = call.hear_roll_call(range, reports, local) else {
-            if call.awaits_only_dark_replicas(range, reports, roster) && self.surveys.wants_roll_call(true, local) {
+            // A replica that gave a short answer may have merged more by now.
+            let is_calling = !call.has_all_answers(range, reports);
+            if call.awaits_only_dark_replicas(range, reports, roster) && self.surveys.wants_roll_call(is_calling, local)
+            {
                 probe!("rounds: repeated a roll call");
                 (call.dot, call.is_partly_settled) = (local.replica.write_nothing(&range.stretch.positions())?, false);
                 call.first_dot = Some(call.first_dot).filter(|first| first.actor == call.dot.actor).unwrap_or(call.dot);
@@ -192,7 +195,7 @@ impl Keeper {
         self.step = match (call.purpose, &mut self.progress) {
             (Purpose::Expire, _) | (_, None) => {
                 let reported = reported(range.members().iter().filter_map(|it| reports.get(range, &it.cell)));
-                self.surveys.settle(range, Settlement { before_ms, exposed: None, reported }, local);
+                self.surveys.settle(range, Settlement { before_ms, exposed: None, reported, short: Vec::new() }, local);
                 Step::Resting
             }
             (Purpose::Anchor, Some(progress)) => begin_round_pass(range, Work::Anchor { round: progress.round }, local),
@@ -271,8 +274,8 @@ impl Keeper {
 impl RollCall {
     /// Once every replica has reported and this cell covers the reports, returns the earliest of their clocks.
     fn hear_roll_call(&mut self, range: &Range, reports: &Reports, local: &Local) -> Option<u64> {
-        let report_of =
-            |cell| reports.get(range, cell).filter(|report| (self.first_dot..=self.dot).contains(&report.roll_call));
+        let counts = |report: &&Report| (self.first_dot..=self.dot).contains(&report.roll_call) && !report.is_short();
+        let report_of = |cell| reports.get(range, cell).filter(counts);
         let cells = range.members().iter().map(|member| &member.cell);
         self.waiting_for = cells.clone().filter(|cell| report_of(cell).is_none()).cloned().collect();
         self.has_all_reports = self.waiting_for.is_empty();
@@ -282,6 +285,11 @@ impl RollCall {
             self.waiting_for = uncovered.map(|report| report.cell.clone()).collect();
         }
         cells.filter_map(report_of).map(|report| report.clock_ms).min().filter(|_| self.waiting_for.is_empty())
+    }
+
+    /// Whether every replica has answered its last dot, if only with a short answer.
+    fn has_all_answers(&self, range: &Range, reports: &Reports) -> bool {
+        range.members().iter().all(|it| reports.get(range, &it.cell).is_some_and(|it| it.roll_call == self.dot))
     }
 
     /// Whether the call has had all the answers that it can get for now. Until then a later dot would only void the
@@ -309,7 +317,10 @@ impl RollCall {
         let mut exposed = Knowledge::default();
         answers().for_each(|answer| exposed.join(&answer.exposed));
         let before_ms = answers().map(|answer| answer.clock_ms).min().filter(|_| self.is_partly_settled)?;
-        Some(Settlement { before_ms, exposed: Some(exposed), reported: reported(answers()) })
+        let [reported, short] =
+            [false, true].map(|is_short| reported(answers().filter(|it| it.is_short() == is_short)));
+        let exposed = (!self.has_all_answers(range, reports)).then_some(exposed);
+        Some(Settlement { before_ms, exposed, reported, short })
     }
 }
 

@@ -28,13 +28,14 @@ mod keeper;
 mod pass;
 mod progress;
 mod reports;
+mod shortage;
 mod surveys;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
-use cellmesh_map::{Change, Range, Stretch};
+use cellmesh_map::{Change, Claim, Range, RoundStep, Stretch};
 
 use self::absent::Losses;
 use self::calendar::Calendar;
@@ -46,6 +47,7 @@ use self::pass::Pace;
 use self::progress::SavedRounds;
 pub(crate) use self::reports::Report;
 use self::reports::Reports;
+use self::shortage::Shortage;
 use crate::NotebookError;
 use crate::catch_up::CatchUp;
 use crate::fleet::Roster;
@@ -125,6 +127,7 @@ pub(crate) struct Collection {
     exposure: Exposure,
     losses: Losses,
     joins: Joins,
+    shortage: Shortage,
     pace: Pace,
     calendar: Calendar,
     calendar_reviewed_at: Duration,
@@ -141,6 +144,7 @@ impl Collection {
             exposure: Exposure::at_start(replica),
             losses: Losses::read(replica)?,
             joins: Joins::default(),
+            shortage: Shortage::default(),
             pace: Pace::default(),
             calendar: Calendar::default(),
             calendar_reviewed_at: Duration::ZERO,
@@ -189,7 +193,8 @@ impl Collection {
         if local.is_core() {
             self.losses.follow(&map, roster, local);
         }
-        self.reports.answer_roll_calls(&map, &self.exposure, sure_ms, stock, local);
+        self.shortage.follow(local);
+        self.reports.answer_roll_calls(&map, (&self.exposure, &self.shortage), sure_ms, stock, local);
         self.reports.pass_reports_on(&map, local);
 
         let mut earlier = std::mem::take(&mut self.keepers);
@@ -199,7 +204,10 @@ impl Collection {
             if local.is_core() && map.keeper(range) == Some(local.name()) {
                 let same = earlier.remove(&stretch.start).filter(|keeper| keeper.stretch == stretch);
                 let mut keeper = same.unwrap_or_else(|| begin_keeping(range, &self.saved, &self.calendar, local));
-                steps.extend(keeper.keep(range, catch_up, &self.reports, roster, local));
+                let step = keeper.keep(range, catch_up, &self.reports, roster, local);
+                let cede =
+                    |heir: &CellId| (Claim { stretch, version: range.list_version }, RoundStep::Cede(heir.clone()));
+                steps.extend(self.shortage.heir(range, roster, local).map(cede).or(step));
                 if let Some(pass) = keeper.surveys.pass.as_mut().filter(|pass| pass.waits_for_absent()) {
                     pass.absent = Some(self.losses.absent(&map, range, &self.reports, local));
                 }

@@ -255,7 +255,7 @@ impl Pass {
         let expiry = snapshot.load(stored, |_| true)?;
         let next_member = self.next_member.take();
         let (mut next_ms, horizon_ms) = (deadline_ms(&expiry), local.config.rounds.horizon.as_millis() as u64);
-        if let Work::Expire(Settlement { before_ms, exposed, reported }) = &self.work
+        if let Work::Expire(Settlement { before_ms, exposed, reported, short }) = &self.work
             && let Some(absent) = &self.absent
             && let Some(at_ms) = next_ms.filter(|at_ms| at_ms < before_ms)
         {
@@ -263,18 +263,26 @@ impl Pass {
             let was_passed = |known: &Knowledge, dot| dot == LONG_BEFORE || known.iter().any(|(_, it)| it.has(dot));
             let is_exposed = |dot| absent.may_have(dot) || exposed.as_ref().is_some_and(|it| was_passed(it, dot));
             let is_none_exposed = exposed.is_none() && absent.is_empty();
+            let mut is_lacked = exposed.is_some();
             if is_none_exposed || !rests_on(&expiry, &is_exposed) {
                 let from = next_member.as_ref().map_or(&[][..], |(_, member)| member);
                 let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
                     refuse_lost_records(key);
-                    let is_reported = |dot| reported.iter().all(|known| known.at(&border_before(stored)).has(dot));
-                    let has_passed_everywhere = key
-                        .unit(EXPIRY_UNIT)
-                        .is_none_or(|unit| passed_deadlines(unit, *before_ms).into_iter().all(is_reported));
+                    let passed = key.unit(EXPIRY_UNIT).map(|unit| passed_deadlines(unit, *before_ms));
+                    let passed = passed.unwrap_or_default();
+                    let has_all =
+                        |known: &Knowledge| passed.iter().all(|dot| known.at(&border_before(stored)).has(*dot));
+                    // A replica that is short of room may yet merge any write without the later ones. So it can lengthen the
+                    // life of a key whose deadline it lacks, unless the key came with that.
+                    let is_short = !short.iter().all(has_all);
+                    let has_passed_everywhere = reported.iter().all(has_all)
+                        && !(is_short
+                            && key_rests_on(key, &|dot| dot == LONG_BEFORE || (dot.sequence > 0 && passed != [dot])));
+                    is_lacked |= is_short;
                     if has_passed_everywhere && (is_none_exposed || !key_rests_on(key, &is_exposed)) {
                         // A dark cell may have made a key of the same name, with a longer life.
-                        let spared_bytes = (exposed.is_some() && from.is_empty())
+                        let spared_bytes = (is_lacked && from.is_empty())
                             .then(|| self.spared_bytes + stored.key.len() + content_bytes(key))
                             .filter(|bytes| *bytes <= self.spared_bytes_max);
                         self.spared_bytes = spared_bytes.unwrap_or(self.spared_bytes);
@@ -296,7 +304,7 @@ impl Pass {
                 // A key stays due while it waits for expired writes that have not come, and may have been lost.
                 let has_deleted = written.dot.is_some() && next_ms != deadline_ms(&expiry);
                 self.deletions += usize::from(has_deleted);
-                self.given_up_keys += u64::from(has_deleted && exposed.is_some());
+                self.given_up_keys += u64::from(has_deleted && is_lacked);
             }
         }
         if let Some(calendar) = &self.calendar {
@@ -354,7 +362,7 @@ pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Loc
     let rest = range.span();
     let findings = Findings { known: local.replica.published().knowledge.within(&rest), ..Findings::default() };
     let share_bytes = match &work {
-        Work::Expire(Settlement { exposed: Some(_), .. }) => {
+        Work::Expire(Settlement { exposed, short, .. }) if exposed.is_some() || !short.is_empty() => {
             local.replica.bytes_in(range.stretch.positions()) / SPARED_SHARE
         }
         _ => 0,

@@ -28,6 +28,8 @@ pub(super) struct Settlement {
     pub exposed: Option<Knowledge>,
     /// What each replica knew when it answered. One that lacked a deadline has not seen it pass, and may yet overrule it.
     pub reported: Vec<Knowledge>,
+    /// The same for those that gave a [short](super::shortage) answer.
+    pub short: Vec<Knowledge>,
 }
 
 pub(super) struct Surveys {

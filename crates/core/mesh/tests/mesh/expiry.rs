@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Frame, Key, KeyDelta, Position, Vector};
+use cellmesh_crdt::{Border, CellId, Frame, Key, KeyDelta, Position, Vector, protocol};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Source};
+use cellmesh_replica::{Access, Source, Space};
 use cellmesh_types::{Command, EXPIRY_UNIT};
 
 use crate::world::{World, field};
@@ -340,4 +340,61 @@ fn expired_keys_that_the_calendar_lacks_or_that_a_dark_cell_holds_up_are_deleted
         world.run_for(Duration::from_mins(90));
         assert!(keys.iter().all(|key| deadlines(&mut world, "c0", key).is_none()), "{restarts} {is_dark}");
     }
+}
+
+/// Leaves the cell room for removals, and none for other cells' values.
+fn fill_up(world: &mut World, cell: &str) {
+    world.running().for_each(|cell| cell.replica.allow_format(protocol::latest()).unwrap());
+    world.cell(cell).disk.set_space(Space { free_bytes: 3 << 20, reserve_bytes: 10 << 20, total_bytes: 200 << 20 });
+}
+
+/// Sets a key and its deadline in one write.
+fn lease(world: &mut World, cell: &str, key: &[u8], value: &[u8]) {
+    let (now, cell, args) = (world.clock(cell), world.cell(cell), [b"SET", key, value, b"EX", b"20"]);
+    let set = |keys: &mut [&mut dyn Key]| Command::find(args[0]).unwrap().run(&args, keys);
+    cell.replica.execute(&[key], Access::Write, now, |keys, _| set(keys)).unwrap();
+    cell.replica.settle().unwrap();
+}
+
+#[test]
+fn no_replica_that_is_too_full_to_merge_stops_expiry() {
+    for full in ["ship", "c0", "c1", "c2"] {
+        let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+        let writer = if full == "c0" { "c1" } else { "c0" };
+        lease(&mut world, writer, KEY, b"text");
+        world.run_for(Duration::from_secs(2));
+        assert!(deadlines(&mut world, full, KEY).is_some());
+        fill_up(&mut world, full);
+        // It is more than may wait for a replica that never had it.
+        lease(&mut world, writer, OTHER_KEY, &vec![7; 1100 << 10]);
+        world.run_for(Duration::from_mins(6));
+        for (cell, key) in [(writer, KEY), (writer, OTHER_KEY), (full, KEY)] {
+            assert!(deadlines(&mut world, cell, key).is_none(), "{cell} has {} as {full} is full", key.escape_ascii());
+        }
+    }
+}
+
+#[test]
+fn a_full_replica_that_lacks_a_deadline_can_still_overrule_it() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    run(&mut world, "c0", [b"SADD", KEY, b"kept"]);
+    lease(&mut world, "c0", OTHER_KEY, b"text");
+    world.run_for(Duration::from_secs(2));
+    fill_up(&mut world, "ship");
+    run(&mut world, "c0", [b"SET", b"{east}unfit", b"text"]);
+    run(&mut world, "c0", [b"PEXPIRE", KEY, b"1000"]);
+    world.run_for(Duration::from_mins(6));
+    assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none() && deadlines(&mut world, "ship", KEY).is_none());
+    world.dark.insert("ship".into());
+    world.tick();
+    world.cell("ship").disk.set_space(Space { free_bytes: 1 << 30, reserve_bytes: 10 << 20, total_bytes: 1 << 30 });
+    run(&mut world, "ship", [b"EXPIRE", KEY, b"9999"]);
+    world.dark.clear();
+    world.run_for(Duration::from_mins(3));
+    let (now, args) = (world.clock("c0"), [b"SISMEMBER", KEY, b"kept"]);
+    let read = |keys: &mut [&mut dyn Key]| Command::find(args[0]).unwrap().run(&args, keys);
+    assert_eq!(
+        world.cell("c0").replica.execute(&[KEY], Access::Read, now, |keys, _| read(keys)).unwrap().value,
+        1.into()
+    );
 }

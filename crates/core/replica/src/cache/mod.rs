@@ -82,6 +82,7 @@ pub(crate) struct Backing {
     pub units_cached_by_scan_max: u64,
     pub bytes_cached_by_scan_max: usize,
     pub large_keys: LargeKeys,
+    pub bookings: crate::bookings::Bookings,
 }
 
 pub(crate) struct Cache {

@@ -17,14 +17,21 @@ use crate::StorageError;
 use crate::store::row::{Content, Fingerprints, Units};
 use crate::store::{Batch, row_key};
 
+/// The store has a batch once the next is made.
+const BATCHES_TO_SETTLE: u8 = 2;
+
 pub(super) struct Overlay {
     slots: Slots,
     rest: Rest,
     /// The unit that was last found without the store. It gets a slot only if it changes.
     last_found: Option<Slot>,
     pub index: Option<Box<StoredIndex>>,
-    /// Whether it was read from the store with no index. No batch then has any rows of one to write or clear.
-    is_stored_without_index: bool,
+    /// For so many more batches, one that the store lacks may have rows of an earlier index to write or clear.
+    batches_to_settle: u8,
+    /// Whether it needs an index for the size of its entries, however few they are.
+    has_long_entries: bool,
+    /// The size of its entries, when it last found no room for them.
+    order_bytes: usize,
     /// The number of units in the key.
     units: u64,
     /// The changed units that are in no batch yet.
@@ -53,7 +60,9 @@ impl Overlay {
             rest,
             last_found,
             index,
-            is_stored_without_index: false,
+            batches_to_settle: BATCHES_TO_SETTLE,
+            has_long_entries: false,
+            order_bytes: 0,
             units,
             unwritten,
             settled,
@@ -67,8 +76,7 @@ impl Overlay {
 
     pub fn over_store(owner: &Owner, units: u64) -> Result<Self, StorageError> {
         let index = StoredIndex::load(owner)?;
-        let is_stored_without_index = index.is_none() && owner.is_large(units);
-        Ok(Self { index, is_stored_without_index, ..Self::new(owner.backing, Rest::unknown(), units) })
+        Ok(Self { index, batches_to_settle: 0, ..Self::new(owner.backing, Rest::unknown(), units) })
     }
 
     /// The overlay of a key that has just outgrown one row.
@@ -204,30 +212,48 @@ impl Overlay {
             slot.changed_in = epoch;
             self.unwritten.push(slot.unit.name.clone());
         }
-        if !was_large {
+        let has_entries = |derive: Derive| !derive(&slot.unit).entries.is_empty();
+        let is_long = name.len().saturating_mul(self.units as usize) >= owner.order_bytes_min();
+        if self.index.is_none() && !was_large {
+            self.has_long_entries |= is_long && owner.backing.large_keys.derive.is_some_and(has_entries);
             self.ensure_index(owner, epoch)?;
         }
         Ok(result)
     }
 
-    /// Gives the key an index if it is large and has none, and says whether it did.
+    /// Gives the key an index if it is large and has none, and says whether it did. On a disk with no room it goes without.
     pub fn ensure_index(&mut self, owner: &Owner, epoch: Epoch) -> Result<bool, StorageError> {
-        let is_due = self.index.is_none() && owner.is_large(self.units);
+        /// What an entry's row takes beside its bytes.
+        const ROW_BYTES: usize = 16;
+        let is_due = self.index.is_none() && (owner.is_large(self.units) || self.has_long_entries);
         let Some(derive) = owner.backing.large_keys.derive.filter(|_| is_due) else { return Ok(false) };
-        probe!("a key is indexed");
-        if take(&mut self.is_stored_without_index) {
-            match self.index_in_store(owner, derive) {
-                // It can still be built in memory.
-                Err(StorageError::Full) => {}
-                index => return index.map(|index| self.index = Some(index)).map(|()| true),
-            }
+        let room_bytes = owner.backing.bookings.order_room_bytes();
+        if room_bytes < self.order_bytes {
+            return Ok(false);
         }
-        let (mut index, mut entries) = (StoredIndex::new(derive, epoch), Vec::new());
+        let kept_bytes_max = if self.batches_to_settle == 0 { 2 * owner.order_bytes_min() } else { usize::MAX };
+        let (mut index, mut entries, mut bytes) = (StoredIndex::new(derive, epoch), Vec::new(), 0);
         self.scan_both(owner, &[], &mut |unit| {
-            entries.extend(index.add(unit));
+            let of_unit = index.add(unit);
+            bytes += of_unit.iter().map(|entry| ROW_BYTES + entry.len()).sum::<usize>();
+            entries.extend(of_unit.into_iter().filter(|_| bytes <= kept_bytes_max));
             ControlFlow::Continue(())
         })?;
-        index.set_entries(owner, entries);
+        self.order_bytes = bytes;
+        if room_bytes < bytes {
+            return Ok(false);
+        }
+        probe!("a key is indexed");
+        owner.backing.bookings.add(bytes);
+        if bytes <= kept_bytes_max {
+            index.set_entries(owner, entries);
+        } else {
+            drop(entries);
+            index = match self.index_in_store(owner, derive) {
+                Err(StorageError::Full) => return Ok(false),
+                index => index?,
+            };
+        }
         self.index = Some(index);
         Ok(true)
     }
@@ -328,7 +354,9 @@ impl Overlay {
                 self.slots.remove(name);
             }
         }
+        self.batches_to_settle = self.batches_to_settle.saturating_sub(1);
         if self.index.take_if(|_| self.units == 0).is_some() {
+            (self.batches_to_settle, self.has_long_entries, self.order_bytes) = (BATCHES_TO_SETTLE, false, 0);
             batch.clear_index(row_key::units_from(owner.position, owner.key, &[]));
         }
         let order = self.index.as_mut().and_then(|index| index.write(owner, batch));

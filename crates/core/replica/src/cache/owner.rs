@@ -9,6 +9,8 @@ use super::slots::Slot;
 use crate::StorageError;
 use crate::store::{RowVisitor, Table, malformed, row_key};
 
+const LONG_ENTRY_BYTES: usize = 128;
+
 /// The key that an overlay belongs to, and where its rows are.
 pub(super) struct Owner<'a> {
     pub backing: &'a Backing,
@@ -20,6 +22,11 @@ impl Owner<'_> {
     /// Whether a key of this many units is worth an index, and its rows are worth packing.
     pub fn is_large(&self, units: u64) -> bool {
         units >= self.backing.large_keys.units_min
+    }
+
+    /// A key's order is stored from this size on too, or it would come all at once, in memory and on the disk.
+    pub fn order_bytes_min(&self) -> usize {
+        (self.backing.large_keys.units_min as usize).saturating_mul(LONG_ENTRY_BYTES)
     }
 
     pub fn decode(&self, name: &[u8], value: &[u8]) -> Result<Slot, StorageError> {

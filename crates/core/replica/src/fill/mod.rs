@@ -74,7 +74,7 @@ impl Replica {
 
     /// Whether the disk is sound and has room for so much more.
     pub fn has_room_for_fill(&self, bytes: u64) -> bool {
-        self.health().is_ok() && self.log.segments.device.has_room(bytes as usize) && self.may_ingest(bytes)
+        self.health().is_ok() && self.has_room(bytes as usize) && self.may_ingest(bytes)
     }
 
     /// Cuts a range into pieces of about this size, and says that of each. A larger one is one position.

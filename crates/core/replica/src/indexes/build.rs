@@ -13,8 +13,32 @@ use super::source::first_keys;
 use crate::store::{Rows, Table};
 use crate::{Event, KeyPage, Positions, Refusal, Replica, StorageError};
 
+/// With less room than this, or less more than there was, it is not worth a try.
+const ROOM_BYTES_MIN: usize = 16 << 10;
+
+/// How far the indexing of the postponed keys has come. Those that are gone give room back, so it passes the ones that do not fit.
+#[derive(Default)]
+pub(super) struct Pass {
+    /// Where it goes on, if it has passed any.
+    rest: Option<Position>,
+    /// The room at the end of the last pass, if that left any.
+    lacked_room_at: Option<usize>,
+    /// Whether keys were postponed since it began that may be gone.
+    pub has_unseen_keys: bool,
+}
+
+impl Pass {
+    fn is_due(&mut self, room_bytes: usize) -> bool {
+        self.lacked_room_at = self.lacked_room_at.map(|earlier_bytes| earlier_bytes.min(room_bytes));
+        let may_fit = self.lacked_room_at.is_none_or(|earlier_bytes| room_bytes - earlier_bytes >= ROOM_BYTES_MIN);
+        self.rest.is_some() || self.has_unseen_keys || may_fit
+    }
+}
+
 impl Replica {
     /// Takes one step, of some tens of milliseconds, and returns whether it found anything to do.
+    ///
+    /// After [`Refusal::DiskFull`] nothing tells when there is room again, so the caller must try again.
     pub fn build_indexes(&self) -> Result<bool, Refusal> {
         let unstored_cut = self.write_backs.unstored_cut.lock();
         self.health.check_not_stopped()?;
@@ -27,19 +51,12 @@ impl Replica {
         self.indexes.are_absent.store(stored.indexes.is_empty(), Ordering::Relaxed);
         let mut catalog = stored.clone();
         self.follow_wanted(&mut catalog, &mut changes);
-        // A full disk takes only the removal of an index.
-        if catalog == stored && !catalog.indexes.is_empty() {
-            self.health()?;
-            let rows = store.snapshot();
-            let built = self.index_postponed(&*rows, &catalog, &mut changes).and_then(|()| match changes.bytes {
-                0 => self.index_ranges(&*rows, &mut catalog, &mut changes),
-                _ => Ok(()),
-            });
-            built.map_err(|error| self.health.read_failed(error))?;
-        }
+        let may_build = catalog == stored && !catalog.indexes.is_empty();
+        let has_found_work = may_build && self.build_some(&mut catalog, &mut changes)?;
         if catalog == stored && changes.bytes == 0 {
-            return Ok(false);
+            return Ok(has_found_work);
         }
+        self.bookings().add(changes.added_bytes);
         catalog.write(&mut changes.batch);
         self.indexes.are_absent.store(false, Ordering::Relaxed);
         store.write(&changes.batch).map_err(|error| self.health.write_failed(error))?;
@@ -72,18 +89,56 @@ impl Replica {
         self.config.unwritten_bytes_max / 8
     }
 
-    fn index_postponed(&self, rows: &dyn Rows, catalog: &Catalog, changes: &mut Changes) -> Result<(), StorageError> {
-        let postponed =
-            recorded_keys(rows, rows::POSTPONED, Position(0)..=Position(u64::MAX), self.config.indexed_keys_max)?;
-        let targets = self.targets(&catalog.indexes, false);
-        for keys in postponed.keys.chunks(KEYS_PER_READ) {
-            self.refresh(rows, keys, &targets, changes)?;
-            keys.iter().for_each(|name| changes.set_postponed(name, false));
+    /// Returns [`Refusal::DiskFull`] if all that is left waits for room.
+    fn build_some(&self, catalog: &mut Catalog, changes: &mut Changes) -> Result<bool, Refusal> {
+        self.check_reserve_for_notes()?;
+        changes.room_bytes = self.derived_room_bytes();
+        let (rows, failed) = (self.cache.backing.store.snapshot(), |error| self.health.read_failed(error));
+        let pass = &mut *self.indexes.postponed.lock();
+        if pass.is_due(changes.room_bytes) && self.index_postponed(&*rows, catalog, changes, pass).map_err(failed)? {
+            return Ok(true);
+        }
+        let is_built = catalog.indexes.iter().all(|listed| listed.unindexed.is_empty());
+        if !is_built && changes.has_room_for(ROOM_BYTES_MIN) {
+            return self.index_ranges(&*rows, catalog, changes).map_err(failed).map(|()| true);
+        }
+        if is_built && pass.lacked_room_at.is_none() {
+            return Ok(false);
+        }
+        if self.bookings().unflushed() > 0 {
+            // That leads to a flush, which tells what the last rows have really taken.
+            self.log.append_nothing(0);
+        }
+        Err(Refusal::DiskFull)
+    }
+
+    /// Returns whether it found any key.
+    fn index_postponed(
+        &self,
+        rows: &dyn Rows,
+        catalog: &Catalog,
+        changes: &mut Changes,
+        pass: &mut Pass,
+    ) -> Result<bool, StorageError> {
+        pass.has_unseen_keys &= pass.rest.is_some();
+        let from = pass.rest.unwrap_or(Position(0));
+        let page = recorded_keys(rows, rows::POSTPONED, from..=Position(u64::MAX), self.config.indexed_keys_max)?;
+        let (targets, mut last_left) = (self.targets(&catalog.indexes, false), None);
+        for keys in page.keys.chunks(KEYS_PER_READ) {
+            let left = self.refresh(rows, keys, &targets, changes)?;
+            keys.iter().filter(|name| !left.contains(name)).for_each(|name| changes.set_postponed(name, false));
+            last_left = left.iter().map(|(position, _)| *position).chain(last_left).max();
             if changes.bytes > self.step_bytes() {
                 break;
             }
         }
-        Ok(())
+        let next = last_left.map(|last| last.0.checked_add(1).map(Position));
+        if page.keys.is_empty() || next == Some(None) {
+            pass.lacked_room_at = (pass.rest.take().is_some() || next.is_some()).then_some(changes.room_bytes);
+        } else {
+            pass.rest = next.flatten().or(pass.rest);
+        }
+        Ok(!page.keys.is_empty())
     }
 
     /// Indexes the start of the smallest range that any index lacks, since a move may be waiting for that.
@@ -98,8 +153,9 @@ impl Replica {
         while let Some((last, _)) = rest.get(KEYS_PER_READ).or(rest.last()) {
             let keys;
             (keys, rest) = rest.split_at(rest.partition_point(|(position, _)| position <= last));
-            self.refresh(rows, keys, &targets, changes)?;
-            if let Some((position, _)) = rest.first().filter(|_| changes.bytes > self.step_bytes()) {
+            self.refresh(rows, keys, &targets, changes)?.into_iter().for_each(|name| changes.set_postponed(name, true));
+            let is_done = changes.bytes > self.step_bytes() || !changes.has_room_for(ROOM_BYTES_MIN);
+            if let Some((position, _)) = rest.first().filter(|_| is_done) {
                 next = Some(*position);
                 break;
             }

@@ -13,6 +13,7 @@ use super::source::{AfterBatch, KeyName};
 use super::{Indexer, TERM_BYTES_MAX};
 use crate::store::row::{Decoded, Head, fill};
 use crate::store::{Batch, Rows, Table, row_key};
+use crate::uses::Use;
 use crate::{Event, Replica, StorageError};
 
 /// The rows of so many keys are read together.
@@ -42,6 +43,10 @@ impl Target<'_> {
 pub(super) struct Changes {
     pub batch: Batch,
     pub bytes: usize,
+    /// About what its new rows take in the store.
+    pub added_bytes: usize,
+    /// How much of those the disk takes.
+    pub room_bytes: usize,
     row: Vec<u8>,
     /// Room for the entries of the old record and of the new one.
     lists: [EntryList; 2],
@@ -77,10 +82,20 @@ impl EntryList {
 impl Changes {
     /// What a row takes in a batch beside its bytes, and while that is sorted.
     const ROW_BYTES: usize = 128;
+    /// The same in the store.
+    const STORED_ROW_BYTES: usize = 12;
+    /// A record's entries are taken to have this many times its size, until they are made.
+    const ENTRIES_FACTOR: usize = 4;
+
+    /// Whether the disk takes a record of this size.
+    pub fn has_room_for(&self, record_bytes: usize) -> bool {
+        self.added_bytes + Self::ENTRIES_FACTOR * record_bytes < self.room_bytes
+    }
 
     fn set(&mut self, number: u32, entry: IndexEntry, is_there: bool) {
         entry.write_key(number, &mut self.row);
         self.bytes += Self::ROW_BYTES + self.row.len() + entry.value.len();
+        self.added_bytes += if is_there { Self::STORED_ROW_BYTES + self.row.len() + entry.value.len() } else { 0 };
         match is_there {
             true => self.batch.put(Table::Items, &self.row, |value| entry.write_value(value)),
             false => self.batch.set(Table::Items, &self.row, None),
@@ -144,18 +159,28 @@ impl Replica {
         let (rows, keys) = AfterBatch::new(&*backing.store, batch, is_covered)?;
         let (unread, bytes, results) =
             (Mutex::new(keys.chunks(KEYS_PER_READ)), AtomicUsize::new(0), Mutex::new(Vec::new()));
+        let (room_bytes, added_bytes) = (self.take_derived_room(), AtomicUsize::new(0));
+        // The removal of a key's entries takes about as much as they do, until a compaction meets them.
+        let freeing_bytes = self.room_for(Use::Freeing).map_or(usize::MAX, |bytes| bytes as usize);
+        let bytes_max = self.config.unwritten_bytes_max.min(freeing_bytes);
         let work = || {
             let mut changes = Changes::default();
             while let Some(keys) = { unread.lock().next() } {
                 let before_bytes = changes.bytes;
-                if bytes.load(Ordering::Relaxed) <= self.config.unwritten_bytes_max {
-                    self.refresh(&rows, keys, &targets, &mut changes)?;
+                changes.room_bytes = room_bytes.saturating_sub(added_bytes.load(Ordering::Relaxed));
+                let left = if bytes.load(Ordering::Relaxed) <= bytes_max {
+                    self.refresh(&rows, keys, &targets, &mut changes)?
                 } else {
                     probe!("a write-back postpones the indexing of keys");
-                    keys.iter().for_each(|name| changes.set_postponed(name, true));
+                    self.indexes.postponed.lock().has_unseen_keys = true;
+                    Vec::from_iter(keys)
+                };
+                left.iter().for_each(|name| changes.set_postponed(name, true));
+                if !left.is_empty() {
                     self.health.announce(Event::IndexingDue);
                 }
                 bytes.fetch_add(changes.bytes - before_bytes, Ordering::Relaxed);
+                added_bytes.fetch_add(std::mem::take(&mut changes.added_bytes), Ordering::Relaxed);
             }
             Ok::<_, StorageError>(changes.batch)
         };
@@ -163,6 +188,7 @@ impl Replica {
             let result = work();
             results.lock().push(result);
         });
+        self.bookings().add(added_bytes.into_inner());
         results.into_inner().into_iter().try_for_each(|derived| derived.map(|derived| batch.append(derived)))
     }
 
@@ -173,13 +199,15 @@ impl Replica {
     }
 
     /// Makes the store's records of these keys agree with `rows`. The keys are in order.
-    pub(super) fn refresh(
+    ///
+    /// Returns those that the disk has no room for. A key that is gone needs none.
+    pub(super) fn refresh<'k>(
         &self,
         rows: &dyn Rows,
-        keys: &[KeyName],
+        keys: &'k [KeyName],
         targets: &[Target],
         changes: &mut Changes,
-    ) -> Result<(), StorageError> {
+    ) -> Result<Vec<&'k KeyName>, StorageError> {
         let heads = Vec::from_iter(keys.iter().map(|(position, key)| row_key::head(*position, key)));
         let decode = |row: Option<Blob>| match row.map(|row| self.cache.backing.codec.decode_head(&row)).transpose()? {
             Some(Head::Whole(decoded)) => Ok::<_, StorageError>(Some(decoded)),
@@ -187,7 +215,10 @@ impl Replica {
             None => Ok(Some(Decoded::default())),
         };
         let mut small: Vec<_> = rows.get_many(Table::Items, heads.clone())?.into_iter().map(decode).try_collect()?;
-        let outdated = self.outdated(keys, &small, targets)?;
+        let mut outdated = self.outdated(keys, &small, targets)?;
+        let is_gone = |at: usize| small[at].as_ref().is_some_and(|decoded| decoded.units.is_empty());
+        let unfit = outdated.extract_if(.., |outdated| !changes.has_room_for(0) && !is_gone(outdated.at));
+        let mut left = Vec::from_iter(unfit.map(|outdated| &keys[outdated.at]));
         read_payloads(rows, &heads, &mut small, outdated.iter().map(|outdated| outdated.at).dedup())?;
         for of_key in outdated.chunk_by(|left, right| left.at == right.at) {
             let at = of_key[0].at;
@@ -199,10 +230,15 @@ impl Replica {
                     Some((units, _)) => indexer.record(units, true),
                     None => indexer.record(&self.named_units(rows, &keys[at], &indexer.unit_names())?, false),
                 };
-                changes.replace(outdated, &keys[at], record.as_deref())?;
+                if record.as_ref().is_none_or(|record| changes.has_room_for(record.len())) {
+                    changes.replace(outdated, &keys[at], record.as_deref())?;
+                } else {
+                    left.push(&keys[at]);
+                }
             }
         }
-        Ok(())
+        left.dedup();
+        Ok(left)
     }
 
     /// In the order of their keys. `small` has the row of each key that is not large.

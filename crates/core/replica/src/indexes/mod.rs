@@ -7,7 +7,7 @@
 //! | state | cause |
 //! | --- | --- |
 //! | a range is *unindexed* | The index is new, the range was dropped, or its rows have come in bulk. |
-//! | a key is *postponed* | Its write-back had no memory for more entries. |
+//! | a key is *postponed* | Its write-back had no memory for more entries, or the disk no [room](crate::bookings). |
 //!
 //! All of it is written under the write-back's lock. See `journal/queries.md`.
 
@@ -63,6 +63,7 @@ pub(crate) struct Indexes {
     viewed_lsn_min: AtomicU64,
     /// The definitions that the store is to have, once the driver has said.
     wanted: Mutex<Option<Vec<Blob>>>,
+    postponed: Mutex<build::Pass>,
     /// By their definitions.
     indexers: Mutex<BTreeMap<Blob, Arc<dyn Indexer>>>,
 }

@@ -121,9 +121,9 @@ impl Segments {
     }
 
     /// Trying to make one that does not fit would fill the disk for a moment, and fail the store's own writes.
-    pub fn has_room_for_spare(&self) -> bool {
+    pub fn has_room_for_spare(&self, upkeep_bytes: usize) -> bool {
         let next = self.next.lock();
-        self.device.has_room(if self.spares.lock().is_empty() { next.bytes } else { 0 })
+        self.device.has_room(upkeep_bytes + if self.spares.lock().is_empty() { next.bytes } else { 0 })
     }
 
     /// Whether the log has grown, and the disk would be short if it grew on and the store then took all that it has.

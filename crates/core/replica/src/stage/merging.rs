@@ -36,7 +36,7 @@ impl Replica {
                 let stepped = self.take_step(&key, now);
                 drop(span);
                 match stepped {
-                    Err(Refusal::Busy) if self.bookings.take_wish() => self.shrink_log()?,
+                    Err(Refusal::Busy) if self.bookings().take_wish() => self.shrink_log()?,
                     Err(Refusal::Busy) if self.is_trim_due() => self.trim_log()?,
                     Err(Refusal::Busy) => self.write_back().and_then(|_| self.settle())?,
                     stepped => stepped?,

@@ -108,8 +108,14 @@ pub trait Store: Rows {
     /// Whether it has so much to compact that more files would hold up batches.
     fn is_behind(&self) -> bool;
 
-    /// The most that its upkeep may copy at once, before it frees the originals.
+    /// The most that its upkeep may yet copy, before it frees the originals.
     fn upkeep_bytes(&self) -> u64 {
+        0
+    }
+
+    /// How much of that it needs just now, to give back the room of the rows that were last replaced or deleted, and of so
+    /// many bytes of them that it has yet to get.
+    fn reclaiming_bytes(&self, _unstored_bytes: u64) -> u64 {
         0
     }
 

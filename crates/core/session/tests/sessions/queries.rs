@@ -18,7 +18,7 @@ const LOTS: usize = 300;
 const COUNT: &str = "FT.SEARCH lots * LIMIT 0 0";
 
 /// All its cells have these limits.
-fn indexing_world(copies: usize, query: Limits) -> World {
+pub fn indexing_world(copies: usize, query: Limits) -> World {
     let mut world = World::meshed(copies);
     world.allow_indexes();
     world.set_config(Config { query, ..Config::default() });

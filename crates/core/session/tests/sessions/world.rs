@@ -281,9 +281,10 @@ impl World {
         self.sim.limits.session = config;
     }
 
-    /// Lets the cells that start from now on build indexes.
+    /// Lets the cells that start from now on build indexes, and tell traces from values.
     pub fn allow_indexes(&mut self) {
         self.sim.limits.replica.make_indexer = Some(cellmesh_query::indexer);
+        self.sim.limits.replica.is_trace = cellmesh_types::is_trace;
     }
 
     /// Sets how far the stores of cells that start from now on may fall behind.

@@ -49,6 +49,13 @@ const UNIT: &[u8] = &[Kind::Document.tag()];
 /// A path with many matches multiplies a reply or a write. Neither may pass the size of the largest request.
 const BYTES_MAX: usize = 256 << 20;
 
+/// Whether the part says that a place was deleted or cleared.
+pub(crate) fn is_trace(part: &Part) -> bool {
+    use stored::Role::{Absent, Assigned, Kept};
+    let is_cleared = |version| stored::Value::decode(version).is_some_and(|it| matches!(it.text, b"{}" | b"[]" | b"0"));
+    Absent.is_of(part) || Kept.is_of(part) || (Assigned.is_of(part) && part.versions.iter().all(is_cleared))
+}
+
 pub(crate) const COMMANDS: &[Command] = &[
     Command::read("json.get", -2, read::get),
     Command::read_many("json.mget", -3, KeyLayout::AllBut(1), read::get_many),

@@ -85,7 +85,7 @@ const OF_CELL: &[Metric] = &[
     ("sync_repairs", "sync_repairs", Counter, "Spans that a link started again since they made no progress."),
     ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
     ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
-    ("disk_free_bytes", "disk_free_bytes", Gauge, "Room on the file system of the data folder."),
+    ("disk_free_bytes", "disk_free_bytes", Gauge, "Room for more data in the data folder."),
     ("cache_bytes", "cache_bytes", Gauge, "Memory of the key cache."),
     ("memory_bytes", "memory_bytes", Gauge, "Memory of the process, without its code."),
     ("cpu_seconds", "cpu_seconds", Counter, "Processor time of the process."),

@@ -68,6 +68,7 @@ impl Storage {
         let mut config = Config::for_memory(scalable_bytes / 2);
         config.large_keys.derive = Some(cellmesh_types::derive);
         config.make_indexer = Some(cellmesh_query::indexer);
+        config.is_trace = cellmesh_types::is_trace;
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
             // RocksDB runs more than one compaction only while files pile up. Behind a long one they would soon stall all writes.
@@ -75,6 +76,7 @@ impl Storage {
             background_jobs: threads.min(memory_bytes / compactions::MEMORY_BYTES_PER_JOB).clamp(2, 8),
             reader_threads_max: (threads * 8).min(64),
             cleared_patience: Duration::from_secs(300),
+            ..StoreConfig::default()
         };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", cellmesh_durable::named(folder.display())))?;

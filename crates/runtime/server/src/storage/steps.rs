@@ -217,6 +217,9 @@ impl Shared {
                 self.request(Rare::Flush);
             }
             retry_at = (self.replica.prepare_log() == Err(Refusal::DiskFull)).then(|| Instant::now() + FULL_DISK_RETRY);
+            if retry_at.is_some() {
+                self.request(Rare::Reclaim);
+            }
             Rare::ALL.into_iter().filter(|step| self.chores[*step as usize].adopt()).for_each(|step| self.run(step));
         }
     }
@@ -265,11 +268,13 @@ impl Shared {
             Rare::Backfill | Rare::Indexing => {
                 let began = Instant::now();
                 let work = if matches!(step, Rare::Backfill) { Replica::backfill } else { Replica::build_indexes };
-                if work(&self.replica) == Ok(true) {
+                match work(&self.replica) {
                     // Half of the store's time is left to clients' writes.
-                    std::thread::sleep(began.elapsed());
-                    self.request(step);
+                    Ok(true) => std::thread::sleep(began.elapsed()),
+                    Err(Refusal::DiskFull) => std::thread::sleep(FULL_DISK_RETRY),
+                    _ => return,
                 }
+                self.request(step);
             }
         });
     }

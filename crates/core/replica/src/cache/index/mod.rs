@@ -164,7 +164,11 @@ impl StoredIndex {
         if before.entries != after.entries {
             // A batch cannot fail, so the order is read now.
             self.keeper(owner)?;
-            *dirtied_bytes += MOVED_BYTES;
+            let bytes = |entries: &[Blob]| entries.iter().map(|entry| entry.len()).sum::<usize>();
+            let added_bytes = bytes(&after.entries);
+            owner.backing.bookings.add(added_bytes);
+            // An entry is in the order and in the batch.
+            *dirtied_bytes += MOVED_BYTES + 2 * (bytes(&before.entries) + added_bytes);
             let hash = hash_name(&unit.name, owner.backing.hash_seed);
             self.moved_by_name.insert_unique(hash, self.moved.len(), |at| self.moved[*at].hash);
             self.moved.push(Moved { hash, name: unit.name.clone(), before: before.entries, after });
