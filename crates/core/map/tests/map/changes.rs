@@ -141,3 +141,17 @@ fn an_edit_of_the_maps_own_settings_names_them_in_a_few_bytes_and_is_refused_onc
     assert!(map.settings().value("10").is_some() && map.change_of_settings(&seen, &user("late", 30)).is_none());
     assert_eq!(map.clone().apply(&late), Err(Refusal::Overtaken(map.settings())));
 }
+
+#[test]
+fn an_admitted_ship_is_listed_where_it_was_leaving_once_all_voters_would_list_it() {
+    let (name, east) = (ship().name, ship().holds[0]);
+    let unfinished = formed(2, (0..3).map(core).chain([ship()]));
+    for (mut map, due) in [(unfinished.clone().finished(), vec![(east, Status::Leaving)]), (unfinished, vec![])] {
+        for change in
+            [Change::Release(name.clone(), east), Change::RetireByForce(name.clone()), Change::Admit(name.clone())]
+        {
+            map.apply(&change).unwrap();
+        }
+        assert_eq!(Vec::from_iter(map.ranges_of(&name).map(|(range, member)| (range.stretch, member.status))), due);
+    }
+}

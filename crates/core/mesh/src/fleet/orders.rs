@@ -9,7 +9,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Spans};
-use cellmesh_map::{Change, Map, Range, SlotId, Version};
+use cellmesh_map::{Cell, Change, Map, Range, SlotId, Version};
 use itertools::Itertools;
 
 use super::calls::{Call, Purpose};
@@ -195,10 +195,10 @@ impl Survey {
     }
 }
 
-/// A cell leaves a range only by a handover, and serves none before the map has its disk.
+/// A cell leaves a range only by a handover or a retirement, and serves none before the map has its disk.
 fn may_have_writes(cell: &CellId, map: &Map, fleet: &Fleet) -> bool {
     let has_run = fleet.is_linked(cell) || map.cell(cell).is_some_and(|cell| cell.announced > 0);
-    has_run && map.ranges_of(cell).next().is_some()
+    has_run && (map.ranges_of(cell).next().is_some() || map.cell(cell).is_some_and(Cell::is_back))
 }
 
 /// Finds out which homes of a slot are in reach.

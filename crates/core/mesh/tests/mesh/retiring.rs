@@ -240,3 +240,20 @@ fn no_write_slips_in_at_a_ship_that_restarts_between_its_proof_and_its_retiremen
         assert_eq!(known, saved, "RETIRE has left a write behind, with a restart: {is_restarted}");
     }
 }
+
+#[test]
+fn a_ship_that_was_released_and_admitted_again_is_retired_only_with_its_writes() {
+    let mut world = ship_and_depots();
+    world.dark.insert("ship".into());
+    assert!(world.write("ship", KEY));
+    let release = Change::Release("ship".into(), "{east}".parse().unwrap());
+    for change in [release, Change::RetireByForce("ship".into()), Change::Admit("ship".into())] {
+        world.propose("c0", change).unwrap();
+    }
+    world.run_for(Duration::from_secs(5));
+    assert!(retire(&mut world, "c0", "ship").is_err());
+    world.dark.clear();
+    world.settle();
+    retire(&mut world, "c0", "ship").unwrap();
+    assert_eq!(world.known_writes("c0", KEY), 1);
+}
