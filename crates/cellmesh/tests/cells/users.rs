@@ -508,3 +508,13 @@ async fn its_digest_removes_a_files_password_that_was_set_again() -> Result<()> 
     assert!(may_sign_in(cluster, "core-1", "new").await? && !may_sign_in(cluster, "core-1", "root").await?);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_depot_revokes_its_own_old_key() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0)).await?;
+    output_of(&["renew", "core-1", "--out", &cluster.folder("").to_string_lossy()]).await?;
+    restart(&cluster, "core-1").await?;
+    cluster.wait_for_reply("core-1", "MESH REVOKE core-1", "OK").await?;
+    restart(&cluster, "core-1").await?;
+    cluster.wait_for_reply("core-1", "SET k v", "OK").await
+}

@@ -151,6 +151,7 @@ impl MeshHandle {
             .iter()
             .filter(|cell| settings.cell().tier == Tier::Core || cell.name == settings.cell().name);
         described.flat_map(|cell| &cell.holds).for_each(|what| mesh.handle_tag(what));
+        mesh.handle_key(&settings.cell().name, network.identity().issued);
         if crate::displaced::has_handovers(&folder.data_path())? {
             mesh.handle_withheld(Spans::from_iter([RING.clone()]));
         }

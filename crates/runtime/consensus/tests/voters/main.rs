@@ -433,3 +433,30 @@ async fn a_voter_that_has_lost_its_volume_founds_a_cluster_only_if_first_start_i
     };
     assert_eq!(tokio::join!(forms(true), forms(false)), (true, false));
 }
+
+#[tokio::test]
+async fn a_drain_beside_dead_voters_leaves_the_majority() {
+    let mut cluster = Cluster::formed(5).await;
+    cluster.mark(0, 1).await.unwrap();
+    cluster.stop(3).await;
+    cluster.stop(4).await;
+    while cluster.cell(0).propose(Change::Drain("core-2".into())).await.is_err() {}
+    // The leader has looked at the new voters by then.
+    sleep(Duration::from_secs(4)).await;
+    cluster.mark(0, 2).await.unwrap();
+    cluster.until_marked(1, 2).await;
+}
+
+#[tokio::test]
+async fn a_depot_that_is_being_drained_restores_the_voters() {
+    let mut cluster = Cluster::formed(4).await;
+    cluster.cell(3).propose(Change::Drain("core-3".into())).await.unwrap();
+    cluster.until(|cluster| cluster.map_at(3).is_some_and(|map| map.voters().len() == 3)).await;
+    let known = watch::Sender::new(cluster.map_at(3));
+    for cell in 0..4 {
+        cluster.stop(cell).await;
+    }
+    cluster.start_knowing(3, known.subscribe());
+    assert_eq!(cluster.cell(3).restore_voters().await, Ok(vec!["core-3".into()]));
+    cluster.mark(3, 1).await.unwrap();
+}
