@@ -222,6 +222,37 @@ async fn verify_reports_on_a_dark_ship_that_holds_only_some_keys() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_no_ship_that_is_not_in_its_file_or_has_yet_to_hand_over() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("field-1", ["{held}"]))).await?;
+    let (whole, less) = (std::fs::read_to_string(cluster.file_path())?, cluster.folder("less.toml"));
+    std::fs::write(&less, whole.rsplit_once("[[cell]]").context("it has no cell")?.0)?;
+    let found = report(&format!("verify {} --patience 0s", less.display()), "").await?;
+    assert!(found["passed"] == false && found["unreachable"]["field-1"].is_string(), "{found:#}");
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "SET {held}new 1").await?;
+    cluster.run("core-1", "MESH RELEASE field-1 {held}").await?;
+    let found = report(&format!("verify {} --patience 0s", cluster.file_path().display()), "").await?;
+    assert_eq!(found["differing"]["{held}new"]["core-1"], "nothing", "{found:#}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_no_slot_whose_homes_are_all_empty() -> Result<()> {
+    let cluster = crate::data::start_unbalanced(3, 0, 1).await?;
+    cluster.stop("core-3").await?;
+    cluster.wipe("core-3")?;
+    cluster.serve("core-3").await?;
+    let is_announced = async || {
+        let slots = cluster.connect("core-1").await?.slots().await?;
+        slots.iter().find(|slot| !slot.joining.is_empty()).map(drop).context("the map has the old disk")
+    };
+    cluster.wait_for("the new disk", is_announced).await?;
+    let found = report(&format!("verify {} --patience 0s", cluster.file_path().display()), "").await?;
+    assert!(found["passed"] == false && found["unfilled"][0] == "core-3", "{found:#}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn verify_passes_no_replica_that_is_still_filling() -> Result<()> {
     let cluster = start(1, 1).await?;
     cluster.stop("field-1").await?;

@@ -47,6 +47,9 @@ pub struct Slot {
     pub end: String,
     /// The core cells that keep it.
     pub homes: Vec<String>,
+    /// Those of them that are not current yet.
+    #[serde(default)]
+    pub joining: Vec<String>,
     /// A new home is still filling.
     pub moving: bool,
 }

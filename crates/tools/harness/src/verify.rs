@@ -12,10 +12,11 @@ use cellmesh_resp::Protocol;
 use futures_util::future::{join_all, try_join_all};
 use itertools::Itertools;
 use serde::Serialize;
+use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Client, Command, Reply, ReplyExt, render};
+use crate::{Client, Command, Reply, ReplyExt, Slot, render};
 
 const PAGE_SIZE: usize = 256;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
@@ -25,8 +26,10 @@ const SUSPECTS_MAX: usize = 100_000;
 
 /// The view of a cell that would pass a read on to another, as one does that is still filling.
 const UNSERVED: &str = "not served there yet";
+const HANDING_OVER: &str = "still handing it over";
 
 type Key = Vec<u8>;
+type Leavers = BTreeSet<(String, Key)>;
 /// What each replica shows of one key.
 type Views = BTreeMap<String, String>;
 
@@ -44,6 +47,8 @@ pub struct Report {
     retired: Vec<String>,
     /// For each other cell that was left out, why.
     unreachable: BTreeMap<String, String>,
+    /// The homes that have yet to be filled. No other cell may list the keys that they lack.
+    unfilled: BTreeSet<String>,
     /// For each key that differs, the type, digest and expiry that each replica shows.
     differing: BTreeMap<String, Views>,
 }
@@ -51,7 +56,7 @@ pub struct Report {
 /// Compares the cells with these names and client addresses. Keys that differ get `patience` to come to agree.
 pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patience: Duration) -> Result<Report> {
     let mut report = Report::default();
-    let mut replicas = Replicas(BTreeMap::new());
+    let mut replicas = Replicas { clients: BTreeMap::new(), latest: String::new() };
     let connect = async |(name, address): (&String, &String)| {
         let mut client = Client::connect(address, password).await?;
         let found = client.status().await?.name;
@@ -63,13 +68,27 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
         cells.keys().zip(join_all(cells.iter().map(|cell| timeout(CONNECT_PATIENCE, connect(cell)))).await)
     {
         match client.context("it did not answer").flatten() {
-            Ok(client) => _ = replicas.0.insert(name.clone(), client),
+            Ok(client) => _ = replicas.clients.insert(name.clone(), client),
             Err(error) => _ = report.unreachable.insert(name.clone(), format!("{error:#}")),
         }
     }
-    report.retired = replicas.retired().await?;
+    for row in replicas.fleet().await? {
+        let name = row["name"].as_str().unwrap_or_default().to_owned();
+        if row["state"] == "retired" {
+            report.retired.push(name);
+        } else if !cells.contains_key(&name) {
+            report.unreachable.insert(name, "it is in service, and not in the cluster file".into());
+        }
+    }
     report.unreachable.retain(|name, _| !report.retired.contains(name));
-    replicas.0.retain(|name, _| !report.retired.contains(name));
+    replicas.clients.retain(|name, _| !report.retired.contains(name));
+
+    let deadline = Instant::now() + patience;
+    report.unfilled = replicas.unfilled().await?;
+    while !report.unfilled.is_empty() && Instant::now() < deadline {
+        sleep(RETRY_PAUSE).await;
+        report.unfilled = replicas.unfilled().await?;
+    }
 
     let first_views = replicas.find_suspects(&mut report).await?;
     let (mut suspects, deadline) = (first_views.clone(), Instant::now() + patience);
@@ -86,36 +105,48 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
             report.keys_in_flux += 1;
         }
     }
-    report.passed = report.differing.is_empty() && report.unreachable.is_empty() && !report.stopped_early;
+    report.passed = report.differing.is_empty()
+        && report.unreachable.is_empty()
+        && report.unfilled.is_empty()
+        && !report.stopped_early;
     Ok(report)
 }
 
-struct Replicas(BTreeMap<String, Client>);
+struct Replicas {
+    clients: BTreeMap<String, Client>,
+    /// The cell with the latest map.
+    latest: String,
+}
 
 impl Replicas {
-    /// The cells that the latest map has as retired.
-    async fn retired(&mut self) -> Result<Vec<String>> {
+    /// The rows of all cells on the latest map.
+    async fn fleet(&mut self) -> Result<Vec<Value>> {
         let mut by_version = BTreeMap::new();
-        for client in self.0.values_mut() {
-            by_version.entry(client.status().await?.map_version).or_insert(client);
+        for (name, client) in &mut self.clients {
+            by_version.entry(client.status().await?.map_version).or_insert(name);
         }
-        let Some((_, client)) = by_version.pop_last() else { return Ok(Vec::new()) };
+        self.latest = by_version.pop_last().map(|(_, name)| name.clone()).unwrap_or_default();
+        let Some(client) = self.clients.get_mut(&self.latest) else { return Ok(Vec::new()) };
         // A cell with no map, or a user with no right to ask, names none.
-        let rows: Vec<serde_json::Value> = client.call("MESH FLEET ALL").await?.json().unwrap_or_default();
-        Ok(rows
-            .iter()
-            .filter(|row| row["state"] == "retired")
-            .filter_map(|row| Some(row["name"].as_str()?.into()))
-            .collect())
+        Ok(client.call("MESH FLEET ALL").await?.json().unwrap_or_default())
+    }
+
+    /// The map shows a new disk only once a majority of the voters has taken it in.
+    async fn unfilled(&mut self) -> Result<BTreeSet<String>> {
+        let replaced = self.fleet().await?.into_iter().filter(|row| row["disk_replaced"] == true);
+        let replaced = replaced.filter_map(|row| Some(row["name"].as_str()?.to_owned()));
+        let Some(client) = self.clients.get_mut(&self.latest) else { return Ok(BTreeSet::new()) };
+        let slots: Vec<Slot> = client.call("MESH SLOTS").await?.json().unwrap_or_default();
+        Ok(slots.into_iter().flat_map(|slot| slot.joining).chain(replaced).collect())
     }
 
     /// Scans what each cell holds, since a key may be missing from any of its replicas. It keeps a hash of each key.
     async fn find_suspects(&mut self, report: &mut Report) -> Result<BTreeMap<Key, Views>> {
         let (mut suspects, mut compared) = (BTreeMap::new(), HashSet::new());
-        for cell in self.0.keys().cloned().collect_vec() {
+        for cell in self.clients.keys().cloned().collect_vec() {
             let mut cursor = "0".to_owned();
             loop {
-                let client = self.0.get_mut(&cell).context("the cell is connected")?;
+                let client = self.clients.get_mut(&cell).context("the cell is connected")?;
                 let reply = client
                     .run(format!("MESH SCAN {cursor} COUNT {PAGE_SIZE}"))
                     .await
@@ -138,27 +169,35 @@ impl Replicas {
         Ok(suspects)
     }
 
-    async fn keys_by_cell(&mut self, keys: &[Key]) -> Result<BTreeMap<String, BTreeSet<Key>>> {
-        let client = self.0.values_mut().next().context("no cell is connected")?;
-        let mut by_cell: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    /// The replicas of the keys, and those of them that are handing a key over.
+    async fn keys_by_cell(&mut self, keys: &[Key]) -> Result<(BTreeMap<String, BTreeSet<Key>>, Leavers)> {
+        let client = self.clients.get_mut(&self.latest).context("no cell is connected")?;
+        let (mut by_cell, mut leavers) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         for (key, location) in keys.iter().zip(client.locate_all(keys).await?) {
-            let staying = location.replicas.into_iter().zip(location.states).filter(|(_, state)| state != "leaving");
-            staying.for_each(|(cell, _)| _ = by_cell.entry(cell).or_default().insert(key.clone()));
+            for (cell, state) in location.replicas.into_iter().zip(location.states) {
+                leavers.extend((state == "leaving").then(|| (cell.clone(), key.clone())));
+                by_cell.entry(cell).or_default().insert(key.clone());
+            }
         }
-        Ok(by_cell)
+        Ok((by_cell, leavers))
     }
 
     /// Those of `keys` that differ now.
     async fn compare(&mut self, keys: &[Key]) -> Result<Vec<(Key, Views)>> {
-        let by_cell = self.keys_by_cell(keys).await?;
-        let reads = self.0.iter_mut().filter_map(|(cell, client)| {
+        let (by_cell, leavers) = self.keys_by_cell(keys).await?;
+        let reads = self.clients.iter_mut().filter_map(|(cell, client)| {
             let keys = by_cell.get(cell)?;
             Some(async move {
                 let views = view(client, keys).await.with_context(|| format!("at {cell}"))?;
                 anyhow::Ok(keys.iter().zip(views).map(|(key, view)| (key.clone(), (cell.clone(), view))).collect_vec())
             })
         });
-        let by_key = try_join_all(reads).await?.into_iter().flatten().into_grouping_map().collect::<Views>();
+        // A leaver that has heard of that serves no more, and stays listed until the homes have all that it has.
+        let views = try_join_all(reads).await?.into_iter().flatten().map(|(key, (cell, view))| {
+            let is_handing_over = view == UNSERVED && leavers.contains(&(cell.clone(), key.clone()));
+            (key, (cell, if is_handing_over { HANDING_OVER.into() } else { view }))
+        });
+        let by_key = views.into_grouping_map().collect::<Views>();
         Ok(by_key
             .into_iter()
             .filter(|(_, views)| views.values().all_equal_value().ok().is_none_or(|view| view == UNSERVED))
@@ -169,7 +208,7 @@ impl Replicas {
 /// What a cell itself has of each key.
 async fn view(client: &mut Client, keys: &BTreeSet<Key>) -> Result<Vec<String>> {
     let infos = client.pipeline(&keys.iter().map(|key| on_key("MESH", b"KEYINFO").with(key)).collect_vec()).await?;
-    let is_served = |info: &Reply| !info.json::<serde_json::Value>().is_ok_and(|info| info["served"] == false);
+    let is_served = |info: &Reply| !info.json::<Value>().is_ok_and(|info| info["served"] == false);
     let served = keys.iter().zip(&infos).filter(|(_, info)| is_served(info)).map(|(key, _)| key).collect_vec();
     let mut views = read_all(client, &served).await?.into_iter();
     Ok(infos.iter().filter_map(|info| if is_served(info) { views.next() } else { Some(UNSERVED.into()) }).collect())
@@ -242,6 +281,7 @@ impl fmt::Display for Report {
         for (cell, reason) in &self.unreachable {
             writeln!(formatter, "{cell} was left out: {reason}")?;
         }
+        self.unfilled.iter().try_for_each(|cell| writeln!(formatter, "{cell} has yet to be filled"))?;
         for (key, views) in &self.differing {
             writeln!(formatter, "{key} differs")?;
             views.iter().try_for_each(|(cell, view)| writeln!(formatter, "  {cell}: {view}"))?;
