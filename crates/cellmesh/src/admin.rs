@@ -140,8 +140,10 @@ fn for_people(mut cells: Vec<Value>) -> Vec<Value> {
     });
     cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
     // The table is wide enough without a column that is seldom needed.
-    let plain = cells.iter_mut().filter(|cell| cell["disk_replaced"] == false).filter_map(Value::as_object_mut);
-    plain.for_each(|cell| _ = cell.remove("disk_replaced"));
+    for column in ["disk_replaced", "lacks_a_home"] {
+        let plain = cells.iter_mut().filter(|cell| cell[column] == false).filter_map(Value::as_object_mut);
+        plain.for_each(|cell| _ = cell.remove(column));
+    }
     cells
 }
 
@@ -165,7 +167,9 @@ pub fn move_slot(arguments: &MoveArguments) -> Result<()> {
     loop {
         // The balancer may split the slot while it moves.
         let slots = slots_within(&mut client, &before)?;
-        if !arguments.wait || slots.iter().all(|slot| slot["moving"] == false) {
+        // A slot does not count as moving for an old home that is dark.
+        let is_moved = |slot: &Value| slot["moving"] == false && !names(&slot["leaving"], &arguments.from);
+        if !arguments.wait || slots.iter().all(is_moved) {
             return arguments.common.print(&slots.into());
         }
         thread::sleep(POLL_INTERVAL);
@@ -178,8 +182,7 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
     client.call(&["MESH", "DRAIN", &arguments.cell])?;
     loop {
         let mut slots = list_slots(&mut client)?;
-        let has_cell = |list: &Value| list.as_array().is_some_and(|cells| cells.contains(&arguments.cell[..].into()));
-        slots.retain(|slot| has_cell(&slot["leaving"]) || has_cell(&slot["homes"]));
+        slots.retain(|slot| names(&slot["leaving"], &arguments.cell) || names(&slot["homes"], &arguments.cell));
         if slots.is_empty() && !arguments.common.json {
             println!("{} has handed everything over, and can be stopped and retired", arguments.cell);
             return Ok(());
@@ -201,6 +204,10 @@ pub fn retire(arguments: &RetireArguments) -> Result<()> {
     }
     println!("{} is retired", arguments.cell);
     Ok(())
+}
+
+fn names(list: &Value, cell: &str) -> bool {
+    list.as_array().is_some_and(|cells| cells.contains(&cell.into()))
 }
 
 fn list_slots(client: &mut Client) -> Result<Vec<Value>> {

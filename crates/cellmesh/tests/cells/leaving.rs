@@ -434,3 +434,31 @@ async fn verify_passes_without_a_retired_cell_and_not_without_a_stopped_one() ->
     assert!(report.contains("field-1 is retired"), "{report}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_waits_ends_only_once_a_dark_old_home_has_handed_over() -> Result<()> {
+    let cluster = start_unbalanced(3, 0, 2).await?;
+    let (slot, homes, others) = placement(&cluster, "unsent").await?;
+    let (old, heir) = (&*homes[0], &*others[0]);
+    cluster.relay.isolate(old, Cut::Reset);
+    cluster.wait_for_reply(old, "SET unsent 1", "OK").await?;
+    let words = ["move", &slot.to_string(), old, heir, "--wait"];
+    let moved = async {
+        cluster.wait_for("the move", || at(&cluster, heir, &words, output_of)).await?;
+        cluster.connect_local(heir).await?.show("GET unsent").await
+    };
+    let healed = async {
+        let is_filled = async || {
+            let slot = cluster.slot_of(heir, "unsent").await?;
+            ensure!(!slot.moving && slot.homes.iter().any(|home| home == heir), "it is {slot:?}");
+            Ok(())
+        };
+        cluster.wait_for("the new home to fill", is_filled).await?;
+        // A command that does not wait has ended by then.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.relay.heal();
+        Ok(())
+    };
+    assert_eq!(tokio::try_join!(moved, healed)?.0, "1");
+    Ok(())
+}
