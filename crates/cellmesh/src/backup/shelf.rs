@@ -51,6 +51,9 @@ pub struct Manifest {
     /// The numbers of the earlier backups that have writes which this one lacks. Releases before 0.7 did not look.
     #[serde(default)]
     pub lacks: Option<Vec<u32>>,
+    /// The [payloads that it lacks](Holdings::losses), if it lacks anything of an earlier backup.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<u8>,
 }
 
 impl Manifest {
@@ -86,8 +89,11 @@ impl Backup {
         backups.retain(|backup| before.is_none_or(|before| backup.manifest.taken < before));
         ensure!(!backups.is_empty(), "{} has no backup from before then; its oldest is of {oldest}", folder.display());
         while let Some(mut last) = backups.pop() {
-            if last.manifest.lacks.is_none()
+            // Release 0.8 took no lost payload for a lack.
+            if !backups.is_empty()
+                && last.manifest.lacks.as_ref().is_none_or(Vec::is_empty)
                 && let Ok(holdings) = last.holdings()
+                && (last.manifest.lacks.is_none() || holdings.lost_count > 0)
             {
                 last.manifest.is_unfilled |= holdings.is_unfilled;
                 last.manifest.lacks = Some(lacked_by(&holdings, &backups));
@@ -211,9 +217,14 @@ impl Shelf {
         }
     }
 
-    /// The numbers of the backups that have writes which a new one with these holdings lacks.
-    pub fn lacked_by(&self, holdings: &Holdings) -> Vec<u32> {
-        lacked_by(holdings, &self.backups)
+    /// The numbers of the backups that have writes which a new one with these holdings lacks, and its losses.
+    pub fn lacked_by(&self, mut holdings: Holdings) -> Result<(Vec<u32>, Vec<u8>)> {
+        if let Some(last) = self.backups.iter().rfind(|backup| !backup.manifest.is_damaged) {
+            holdings.inherit_losses(&last.manifest.losses)?;
+        }
+        let lacks = lacked_by(&holdings, &self.backups);
+        let losses = if lacks.is_empty() { Vec::new() } else { holdings.losses()? };
+        Ok((lacks, losses))
     }
 
     pub fn needed_beside<'a>(&'a self, new: &'a Backup) -> impl Iterator<Item = &'a Backup> {
@@ -258,17 +269,19 @@ fn lacked_by(holdings: &Holdings, backups: &[Backup]) -> Vec<u32> {
         }
         let judge = |archive: &Archive| {
             let later = lacked.iter().flat_map(|(_, later)| later).chain([holdings]);
-            let verdicts: Vec<bool> = later.map(|later| archive.has_writes_beyond(later)).collect::<Result<_>>()?;
-            (!verdicts.contains(&false)).then(|| archive.holdings(&backup.manifest.cell)).transpose()
+            let cell = &backup.manifest.cell;
+            let verdicts: Vec<bool> =
+                later.map(|later| archive.has_writes_beyond(cell, later)).collect::<Result<_>>()?;
+            Ok((!verdicts.contains(&false), archive.holdings(cell)?))
         };
-        let Ok(theirs) = inspect(&backup.data(), judge) else {
+        let Ok((is_lacked, theirs)) = inspect(&backup.data(), judge) else {
             // One that has rotted can be restored no more. Any other may open next time.
             let is_sound = backup.manifest.files.iter().all(|file| file.is_in(&backup.data(), &ProgressBar::hidden()));
             lacked.extend(is_sound.then_some((backup.manifest.number, None)));
             continue;
         };
-        judged = judged.or(backup.manifest.lacks.as_ref().map(|_| backup));
-        lacked.extend(theirs.map(|theirs| (backup.manifest.number, Some(theirs))));
+        judged = judged.or((backup.manifest.lacks.is_some() && theirs.lost_count == 0).then_some(backup));
+        lacked.extend(is_lacked.then_some((backup.manifest.number, Some(theirs))));
     }
     lacked.into_iter().map(|(number, _)| number).collect()
 }

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{Cluster, Cut, ReplyExt};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, command};
 use serde_json::Value;
 use walkdir::WalkDir;
 
-use crate::data::Crates;
+use crate::damaged_files::damage_and_repair;
+use crate::data::{Crates, noise, placement, start_unbalanced};
+use crate::leaving::at;
 use crate::{complaint_of, output_of, start};
 
 const CELL: &str = "core-1";
@@ -196,5 +198,90 @@ async fn a_restore_after_one_that_was_cut_off_does_not_ask_to_stop_the_cell() ->
     fs::create_dir(cluster.folder(CELL).join("data").join(cellmesh_settings::CellFolder::RESTORE_STAGE))?;
     let complaint = complaint_of(&["restore", "--dir", &text(cluster.folder(CELL)), "--from", &text(&drive)]).await?;
     assert!(complaint.contains("was cut off") && !complaint.contains("stop the cell"), "{complaint}");
+    Ok(())
+}
+
+async fn back_up_cell(cluster: &Cluster, cell: &str, to: &Path) -> Result<String> {
+    output_of(&["backup", "--dir", &text(cluster.folder(cell)), "--to", &text(to), "--keep", "1"]).await
+}
+
+/// Has the cut-off cell lose the value of the key `doc`, and starts it again.
+async fn lose_value(cluster: &Cluster, cell: &str, value: &str) -> Result<()> {
+    cluster.stop(cell).await?;
+    damage_and_repair(cluster, cell, "doc", &[value]).await?;
+    cluster.serve(cell).await?;
+    cluster.wait_for_reply(cell, "PING", "PONG").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_with_a_value_that_damage_took_is_kept_and_the_later_one_gives_all_other_keys() -> Result<()> {
+    let (cluster, drive, value) = (start(1, 0).await?, tempfile::tempdir()?, noise(0, 5000));
+    let [both, sound, later] = ["both", "sound", "later"].map(|name| drive.path().join(name));
+    cluster.run(CELL, command!["MSET", "doc", value, "other", 1]).await?;
+    for folder in [&both, &sound] {
+        back_up_cell(&cluster, CELL, folder).await?;
+    }
+    lose_value(&cluster, CELL, &value).await?;
+    cluster.wait_until_caught_up().await?;
+    let noted_ms = last_backup_ms(&cluster).await?;
+    for folder in [&both, &both, &later] {
+        back_up_cell(&cluster, CELL, folder).await?;
+    }
+    assert_eq!((backup_count(&both), last_backup_ms(&cluster).await?), (2, noted_ms));
+    let complaint = complaint_of(&["restore", "--dir", &text(cluster.folder(CELL)), "--from", &text(&both)]).await?;
+    assert!(complaint.contains("lacks writes"), "{complaint}");
+
+    let (file, sound, later) = (text(drive.path().join("all.jsonl")), text(sound), text(later));
+    assert!(complaint_of(&["export", &file, "--backup", &later]).await?.contains("1 keys are left out"));
+    assert!(fs::read_to_string(file)?.contains("other"));
+    cluster.wait_for_reply(CELL, "DEL doc other", "2").await?;
+    let complaint = at(&cluster, CELL, &["undelete", "--match", "*", "--backup", &later], complaint_of).await?;
+    assert!(complaint.contains("1 keys are left out"), "{complaint}");
+    assert_eq!(cluster.run(CELL, "MGET doc other").await?, "[nil, 1]");
+    at(&cluster, CELL, &["undelete", "--match", "*", "--backup", &later, &sound], output_of).await?;
+    assert!(cluster.run(CELL, "GET doc").await? == value);
+    back_up_cell(&cluster, CELL, &both).await?;
+    assert_eq!(backup_count(&both), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_courier_file_brings_a_value_that_damage_took() -> Result<()> {
+    let (cluster, value) = (start(1, 1).await?, noise(0, 5000));
+    cluster.run(CELL, command!["SET", "doc", value]).await?;
+    cluster.wait_for_reply_everywhere("STRLEN doc", &value.len().to_string()).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    lose_value(&cluster, CELL, &value).await?;
+    let file = text(cluster.folder("file"));
+    output_of(&["courier", "pack", &file, "--dir", &text(cluster.folder("field-1"))]).await?;
+    let unpack = ["courier", "unpack", &file, "--dir", &text(cluster.folder(CELL))];
+    cluster.wait_for("the unpacking", || output_of(&unpack)).await?;
+    cluster.wait_for_reply(CELL, "GET doc", &value).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_with_unsent_writes_outlasts_their_move_only_if_its_disk_was_lost() -> Result<()> {
+    for (is_lost, counts) in [(true, 2), (false, 1)] {
+        let (cluster, drive) = (start_unbalanced(3, 0, 2).await?, tempfile::tempdir()?);
+        let (slot, homes, others) = placement(&cluster, "unsent").await?;
+        let (home, heir) = (&*homes[0], &*others[0]);
+        cluster.relay.isolate(home, Cut::Reset);
+        cluster.wait_for_reply(home, "SET unsent 1", "OK").await?;
+        back_up_cell(&cluster, home, drive.path()).await?;
+        if is_lost {
+            cluster.stop(home).await?;
+            cluster.wipe(home)?;
+            cluster.serve(home).await?;
+        }
+        cluster.relay.heal();
+        cluster.wait_until_caught_up().await?;
+        cluster.move_slot(heir, slot, home, heir).await?;
+        cluster.wait_until_caught_up().await?;
+        for _ in 0..2 {
+            back_up_cell(&cluster, home, drive.path()).await?;
+            assert_eq!(backup_count(drive.path()), counts, "{is_lost}");
+        }
+    }
     Ok(())
 }

@@ -256,7 +256,7 @@ async fn damage_and_return(cluster: &Cluster, cell: &str, key: &str, values: &[&
 }
 
 /// The same for a cell that is down, and is down again afterwards.
-async fn damage_and_repair(cluster: &Cluster, cell: &str, key: &str, values: &[&str]) -> Result<()> {
+pub async fn damage_and_repair(cluster: &Cluster, cell: &str, key: &str, values: &[&str]) -> Result<()> {
     let data = cluster.folder(cell).join("data");
     values.iter().try_for_each(|value| flip_within(&data.join("store"), value))?;
     cluster.serve(cell).await?;

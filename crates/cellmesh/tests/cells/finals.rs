@@ -204,7 +204,7 @@ async fn a_few_members_are_found_among_very_many_removals() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn couriers_moves_and_backups_carry_it_and_an_undelete_ends_it() -> Result<()> {
+async fn couriers_moves_and_backups_carry_it_and_an_undelete_leaves_it() -> Result<()> {
     let (cluster, drive) = (start_unbalanced(2, 1, 1).await?, tempfile::tempdir()?);
     let slot = cluster.slot_of(DEPOT, "{east}").await?;
     let (home, heir) = (&*slot.homes[0], if slot.homes[0] == DEPOT { "core-2" } else { DEPOT });
@@ -250,8 +250,8 @@ async fn couriers_moves_and_backups_carry_it_and_an_undelete_ends_it() -> Result
     let address = cluster.address(heir)?;
     let target = ["--host", &address.ip().to_string(), "--port", &address.port().to_string()];
     output_of(&[&["undelete", "--backup", &path("backup"), "--match", "{east}*"][..], &target].concat()).await?;
-    let back = "GET {east}order = packed; EDGE.GET {east}roads a b = [1, nil]; MESH CONFLICTS {east}roads = []";
-    wait_for_all(&cluster, SHIP, back).await
+    wait_for_all(&cluster, heir, absent).await?;
+    wait_for_all(&cluster, SHIP, absent).await
 }
 
 async fn wait_until_forgotten(cluster: &Cluster, cell: &str, key: &str) -> Result<()> {

@@ -58,7 +58,7 @@ pub use fleet::{
 pub use kept_time::{Boot, TIME_SAVE_PERIOD, corrected_time_ms};
 pub use mesh::{Effect, Identity, Mesh};
 pub use message::{is_awaited, is_routine};
-pub use notebook::{NotebookError, may_be_data_of, saved_map, whole_spans};
+pub use notebook::{DiskHistory, NotebookError, may_be_data_of, saved_map, whole_spans};
 pub use proposals::Ticket;
 pub use retired::refusal_as_retired;
 pub use rounds::{RoundStatus, RoundsConfig, note_courier_file};

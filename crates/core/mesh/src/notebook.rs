@@ -93,6 +93,28 @@ pub fn may_be_data_of(cell: &CellId, replica: &Replica) -> Result<bool, Notebook
     Ok(actors.is_empty() || actors.iter().any(|actor| actor.is_of(cell)))
 }
 
+/// Tells whether the data of one backup has grown out of another's.
+pub struct DiskHistory {
+    disk: DiskId,
+    progress: u64,
+    /// The runs that found the disk restored or damaged.
+    setbacks: BTreeSet<Actor>,
+}
+
+impl DiskHistory {
+    /// That of a replica that no cell runs on.
+    pub fn of(cell: &CellId, replica: &Replica) -> Result<Self, NotebookError> {
+        let State { disk, progress, .. } = Notebook::open(replica, DiskId(0), 0)?.state;
+        let lost: crate::fleet::LostDisks = read(replica, crate::fleet::LOST_DISKS_NOTE)?.unwrap_or_default();
+        Ok(Self { disk, progress, setbacks: lost.setbacks_of(cell).collect() })
+    }
+
+    /// Whether it is the same disk, and is not known to have gone back since.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        self.disk == earlier.disk && self.progress >= earlier.progress && self.setbacks.is_subset(&earlier.setbacks)
+    }
+}
+
 /// The state and the map, and how much of them is on disk.
 pub(crate) struct Notebook {
     pub state: State,

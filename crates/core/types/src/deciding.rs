@@ -80,6 +80,7 @@ const READING: &[&str] = &[
     "json.arrtrim",
     "key.restore",
     "key.revive",
+    "key.await",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,7 +66,7 @@ pub use inspect::{
     Conflict, KeyInfo, conflicts, fingerprint, key_info, kind_needs, kind_of, needs_deleting, path_of, time_left_needs,
 };
 pub use kind::Kind;
-pub use lost::{give_up_lost, refuse_lost_records};
+pub use lost::{give_up_lost, has_lost, refuse_lost_records};
 pub use once::{Recorder, settle_repeats};
 pub use precedents::{Precedence, Precedent};
 pub use revival::Merged;

@@ -3,10 +3,12 @@
 //! A command needs every payload of its keys, unless this file says otherwise. So one that is missing here is refused too
 //! often, and never answers from a stand-in.
 
+use std::ops::ControlFlow;
+
 use cellmesh_crdt::{Dot, Key, Part, Version};
 
 use crate::entry::Entry;
-use crate::kind::Kind;
+use crate::kind::{Kind, scan_prefix};
 use crate::{Command, edge, number};
 
 /// Which of the values in a key a command looks at. Values are strings, fields, scores, edges and documents' texts.
@@ -64,6 +66,11 @@ impl Command {
 /// Whether a version of these parts has a stand-in.
 pub(crate) fn is_in(parts: &[Part]) -> bool {
     parts.iter().flat_map(|part| &part.versions).any(Version::is_lost)
+}
+
+/// Whether the key has a stand-in anywhere.
+pub fn has_lost(key: &mut dyn Key) -> bool {
+    scan_prefix(key, b"", |unit| if is_in(&unit.parts) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
 }
 
 /// Ends the cell's own work on a key, unless all that it has lost is values. No such work looks at those.

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Border, Closing, Knowledge, Position, Removals, Span, Spans, Unit, Vector, overlap};
-use cellmesh_replica::{Refusal, Replica, Snapshot, StoredUnit};
+use cellmesh_replica::{LostValue, Refusal, Replica, Snapshot, StoredUnit};
 use serde::{Deserialize, Serialize};
 
 /// The sizes at which chunks and frames are cut.
@@ -108,6 +108,13 @@ impl Chunk {
     /// How many of them lie outside the spans.
     pub fn units_outside(&self, spans: &Spans) -> usize {
         self.entries.iter().filter(|entry| !spans.contains(&Border::before(entry.position))).count()
+    }
+
+    /// The payload of a version that its reader has lost, unless the writer lacks it too.
+    pub fn payload_of(&self, value: &LostValue) -> Option<&Blob> {
+        let place = (value.position(), &*value.key, &*value.unit);
+        let entry = &self.entries[self.entries.binary_search_by(|entry| entry.place().cmp(&place)).ok()?];
+        entry.unit.versions(&value.part).iter().find(|it| it.dot == value.dot && !it.is_lost()).map(|it| &it.payload)
     }
 
     /// Its closings in a span. A replica must be given them before the frames there.

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Key, Knowledge, Now, Position, RING, Spans, without};
 use cellmesh_disk::{Disk, SPARES, StoreConfig};
 use cellmesh_map::{Map, Stretch};
-use cellmesh_replica::{Access, Config, Replica};
+use cellmesh_mesh::DiskHistory;
+use cellmesh_replica::{Access, Config, Kept, LostCursor, LostValue, Replica};
 use cellmesh_resp::Reply;
 use cellmesh_session::stretch_of_pattern;
 use cellmesh_types::{Command, glob_matches};
@@ -92,9 +93,15 @@ impl Archive {
         self.whole.contains(&Border::before(Position::of(key)))
     }
 
-    /// Whether it has the key, and all of it.
+    /// Whether it covers the key, and has it. One with a lost payload may not tell, and counts as there.
     pub(crate) fn shows(&self, key: &[u8]) -> Result<bool> {
-        Ok(self.covers(key) && self.read(&[b"EXISTS", key])?.as_integer() != Some(0))
+        Ok(self.covers(key) && (self.has_lost(key)? || self.read(&[b"EXISTS", key])?.as_integer() != Some(0)))
+    }
+
+    /// Whether damage had taken a payload of the key.
+    pub(crate) fn has_lost(&self, key: &[u8]) -> Result<bool> {
+        let position = Position::of(key);
+        Ok(self.replica().has_lost_values(position..=position) && self.with_key(key, cellmesh_types::has_lost)?)
     }
 
     pub(crate) fn with_key<T>(&self, name: &[u8], mut read: impl FnMut(&mut dyn Key) -> T) -> Result<T> {
@@ -104,21 +111,41 @@ impl Archive {
     /// What it holds, as the data of this cell.
     pub fn holdings(&self, cell: &CellId) -> Result<Holdings> {
         let due = cellmesh_mesh::saved_map(self.disk.replica())?.map(|map| map.held_by(cell));
+        let mut lost = Vec::new();
+        for value in self.replica().lost_values(&LostCursor::default(), usize::MAX)? {
+            lost.extend((self.replica().kept_of(&value, self.now)? == Kept::StandIn).then_some(value));
+        }
         Ok(Holdings {
+            lost_count: lost.len(),
+            lost,
+            history: DiskHistory::of(cell, self.replica())?,
             is_unfilled: due.as_ref().is_none_or(|due| !self.lacks(due).is_empty()),
             due: due.unwrap_or_else(|| Spans::from_iter([RING.clone()])),
             known: self.disk.replica().latest(&RING).0.over(self.whole.iter()),
         })
     }
 
-    /// Whether it has a write or a removal that a later archive of its cell lacks, in the ranges that the cell still kept.
+    /// Whether it has a write, a removal or a payload that a later archive of its cell lacks.
+    ///
+    /// A range that the cell no longer kept was handed over, but only with these writes if its disk had not gone back
+    /// meanwhile. Otherwise just those count as safe that a home had confirmed.
     ///
     /// More knowledge does not show that. A cell counts its own writes over all its ranges, and a refill brings only each range's last.
-    pub fn has_writes_beyond(&self, later: &Holdings) -> Result<bool> {
+    pub fn has_writes_beyond(&self, cell: &CellId, later: &Holdings) -> Result<bool> {
         const REMOVAL_BYTES_MAX: usize = 1 << 20;
         let snapshot = self.disk.replica().snapshot(&RING)?;
-        let known = snapshot.knowledge().over((&self.whole & &later.due).iter());
-        for (mut rest, base, _) in later.known.gains(&known) {
+        for value in &later.lost {
+            if matches!(self.replica().kept_of(value, self.now)?, Kept::Payload(_)) {
+                return Ok(true);
+            }
+        }
+        let left = without(&self.whole, &later.due);
+        let handed = match later.history.continues(&DiskHistory::of(cell, self.replica())?) {
+            true => snapshot.knowledge().over(left.iter()),
+            false => crate::unsent::copied(self.replica())?.unwrap_or_default().over(left.iter()),
+        };
+        let known = snapshot.knowledge().over(self.whole.iter());
+        for (mut rest, base, _) in Knowledge::joined([&later.known, &handed]).gains(&known) {
             while !rest.is_empty() {
                 let difference = snapshot.difference(&rest, base, REMOVAL_BYTES_MAX)?;
                 let mut is_beyond = difference.removals.named.iter().any(|removal| !base.has(removal.dot));
@@ -140,9 +167,28 @@ impl Archive {
 pub struct Holdings {
     /// Whether its cell had yet to get the keys of some of its ranges.
     pub is_unfilled: bool,
+    /// How many of its payloads damage had taken.
+    pub lost_count: usize,
+    /// Those, and any that its cell had handed over as lost.
+    lost: Vec<LostValue>,
     /// The ranges that its cell was to keep.
     due: Spans,
     known: Knowledge,
+    history: DiskHistory,
+}
+
+impl Holdings {
+    /// The payloads that it lacks, for [`Self::inherit_losses`].
+    pub fn losses(&self) -> Result<Vec<u8>> {
+        Ok(if self.lost.is_empty() { Vec::new() } else { postcard::to_stdvec(&self.lost)? })
+    }
+
+    /// Takes over an earlier archive's losses in the ranges that have left the cell, which cannot tell whether they are back.
+    pub fn inherit_losses(&mut self, losses: &[u8]) -> Result<()> {
+        let earlier: Vec<LostValue> = if losses.is_empty() { Vec::new() } else { postcard::from_bytes(losses)? };
+        self.lost.extend(earlier.into_iter().filter(|value| !self.due.contains(&Border::before(value.position()))));
+        Ok(())
+    }
 }
 
 pub(crate) fn read_command(arguments: &[&[u8]]) -> Result<&'static Command> {

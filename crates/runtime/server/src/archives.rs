@@ -24,7 +24,7 @@ struct Reading<'a> {
 }
 
 enum Source<'a> {
-    /// It had seen all that the others had.
+    /// It had seen all that the others had, and lost none of it.
     One(&'a Archive),
     Merged(Box<Merged>),
 }
@@ -56,6 +56,12 @@ impl<'a> Archives<'a> {
         Ok(self.reading(key)?.is_gone)
     }
 
+    /// Whether damage had taken a payload of the key that no archive has. It cannot be read then.
+    pub fn has_lost(&mut self, key: &[u8]) -> Result<bool> {
+        let has_any = self.all.iter().map(|(_, archive)| archive.has_lost(key)).fold_ok(false, |any, it| any || it)?;
+        Ok(has_any && self.reading(key)?.source.with_key(key, cellmesh_types::has_lost)?)
+    }
+
     /// The path and the text of each of the key's values that had lost a conflict.
     pub fn lost_values(&mut self, key: &[u8]) -> Result<Vec<(String, String)>> {
         let conflicts = self.reading(key)?.source.with_key(key, cellmesh_types::conflicts)?;
@@ -70,7 +76,8 @@ impl<'a> Archives<'a> {
     fn find(&self, key: &[u8]) -> Result<Reading<'a>> {
         let (mut showing, mut lacking) = (Vec::new(), Vec::new());
         for (cell, archive) in self.all.iter().filter(|(_, archive)| archive.covers(key)) {
-            let copy = Replica { cell, archive, seen: archive.with_key(key, |key| key.seen())? };
+            let (seen, has_lost) = (archive.with_key(key, |key| key.seen())?, archive.has_lost(key)?);
+            let copy = Replica { cell, archive, seen, has_lost };
             if archive.shows(key)? { showing.push(copy) } else { lacking.push(copy) }
         }
         lacking.retain(|it| showing.iter().all(|other| other.cell != it.cell));
@@ -86,6 +93,7 @@ struct Replica<'a> {
     cell: &'a CellId,
     archive: &'a Archive,
     seen: Vector,
+    has_lost: bool,
 }
 
 impl<'a> Source<'a> {
@@ -93,7 +101,8 @@ impl<'a> Source<'a> {
     where
         'a: 'r,
     {
-        if let Some(best) = replicas.clone().find(|it| replicas.clone().all(|other| it.seen.covers(&other.seen))) {
+        let mut sound = replicas.clone().filter(|it| !it.has_lost);
+        if let Some(best) = sound.find(|it| replicas.clone().all(|other| it.seen.covers(&other.seen))) {
             return Ok(Self::One(best.archive));
         }
         let mut merged = Box::<Merged>::default();

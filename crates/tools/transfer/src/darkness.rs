@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use cellmesh_crdt::{Actor, CellId};
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 use serde_json::Value;
@@ -20,6 +21,9 @@ pub(crate) struct Darkness {
     cells: BTreeSet<String>,
     /// The cells that were merging or dark at the last look.
     behind: BTreeSet<String>,
+    /// The linked cells whose writes had no way to some home at the last look.
+    stranded: BTreeSet<String>,
+    field_cells: Vec<CellId>,
     /// The cells that were never heard.
     unheard: BTreeSet<String>,
     /// Why the cell could not tell of the whole fleet.
@@ -49,6 +53,10 @@ impl Darkness {
         self.behind = behind.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
         let unheard = cells.into_iter().flatten().filter(|cell| cell["last_heard"].is_null());
         self.unheard = unheard.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
+        let stranded = cells.into_iter().flatten().filter(|cell| is_other(cell) && cell["lacks_a_home"] == true);
+        self.stranded = stranded.filter_map(|cell| cell["name"].as_str()).map(str::to_owned).collect();
+        let field_cells = cells.into_iter().flatten().filter(|cell| cell["tier"] == "field");
+        self.field_cells = field_cells.filter_map(|cell| cell["name"].as_str()).map(CellId::from).collect();
         // At its own quota it lacks the writes of all others, and has its own.
         let is_held_back = |cell: &Value| status["at_quota"] == true || cell["at_limit"].is_string();
         match fleet {
@@ -66,7 +74,7 @@ impl Darkness {
     /// A `STRICT` request stops waiting while a link is down, so one answer does not show that.
     pub fn wait_for_backlogs(&mut self, connection: &mut dyn Connection, pattern: &str) -> Result<()> {
         self.look(connection)?;
-        let mut awaited = &self.behind - &self.cells;
+        let mut awaited = &self.behind - &self.dark();
         for _ in 0..BACKLOG_LOOKS_MAX {
             let listing = request(&[b"MESH", b"CHANGES", b"$", b"MATCH", pattern.as_bytes()]);
             // After a refusal, the export's own requests decide whether it fails.
@@ -80,9 +88,17 @@ impl Darkness {
         Ok(())
     }
 
+    fn dark(&self) -> BTreeSet<String> {
+        &self.cells | &self.stranded
+    }
+
+    pub fn is_of_a_field_cell(&self, actor: Actor) -> bool {
+        self.field_cells.iter().any(|cell| actor.is_of(cell))
+    }
+
     /// Whether any cell is or may be dark.
     pub fn may_hide_writes(&self) -> bool {
-        !self.cells.is_empty() || self.blindness.is_some()
+        !self.dark().is_empty() || self.blindness.is_some()
     }
 
     /// The dark cells that may have written to each of these keys. It fails if the cell does not tell.
@@ -93,6 +109,7 @@ impl Darkness {
         if let Some(why) = &self.blindness {
             bail!("{why}");
         }
+        let dark = self.dark();
         let holders = |reply: Reply| {
             if let Reply::Error(text) = &reply {
                 bail!("MESH LOCATE failed: {text}");
@@ -101,7 +118,7 @@ impl Darkness {
             let list = |field: &str| place[field].as_array().into_iter().flatten().filter_map(Value::as_str);
             let has_run = |(cell, state): &(&str, &str)| *state != "joining" || !self.unheard.contains(*cell);
             let replicas = list("replicas").zip(list("states")).filter(has_run).map(|(cell, _)| cell.to_owned());
-            Ok(replicas.filter(|cell| self.cells.contains(cell)).collect())
+            Ok(replicas.filter(|cell| dark.contains(cell)).collect())
         };
         let questions = keys.iter().map(|key| request(&[b"MESH", b"LOCATE", key])).collect_vec();
         connection::send(connection, &questions)?.into_iter().map(holders).collect()
@@ -115,11 +132,11 @@ impl Darkness {
     /// A line for each thing that there is to say of this result.
     pub fn warnings(&self, result: &'static str) -> impl fmt::Display {
         fmt::from_fn(move |out| {
-            if !self.cells.is_empty() {
+            if !self.dark().is_empty() {
                 writeln!(
                     out,
                     "{result} lacks any unsent writes of these dark cells: {}",
-                    self.cells.iter().join(", ")
+                    self.dark().iter().join(", ")
                 )?;
             }
             self.blindness

@@ -1,6 +1,6 @@
 //! `cellmesh import`: checks the whole file, and only then writes it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -17,7 +17,8 @@ use crate::groups::Groups;
 use crate::numbers::Numbers;
 use crate::own_ends::OwnEnds;
 use crate::records::{Cell, Record, is_named};
-use crate::repeats::Repeats;
+use crate::repeats::{Repeats, digest};
+use crate::row::Kind;
 use crate::table::TableOptions;
 use crate::text_numbers::TextNumbers;
 use crate::write::{Life, Write};
@@ -97,21 +98,46 @@ impl fmt::Display for Imported {
     }
 }
 
+/// The file is read once more for each type of [queue](Kind::QUEUES) in it. All rows of a key have one turn, so they keep their order.
+#[derive(Default)]
+struct Turns {
+    all: BTreeSet<Option<usize>>,
+    /// By the key's digest.
+    of_queues: HashMap<u128, usize>,
+}
+
+impl Turns {
+    fn note(&mut self, write: &Write) {
+        let turn = Kind::QUEUES.iter().position(|queue| Some(*queue) == write.needed_kind());
+        self.of_queues.extend(turn.map(|turn| (digest(&write.key()), turn)));
+        self.all.insert(turn);
+    }
+
+    fn of(&self, write: &Write) -> Option<usize> {
+        self.of_queues.get(&digest(&write.key())).copied()
+    }
+}
+
 /// Writes a file's rows.
 pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
     let key_column = options.table.key_column.as_ref();
     let mut text_numbers = if key_column.is_some() { TextNumbers::ask(connection)? } else { TextNumbers::default() };
+    let mut turns = Turns::default();
     let (repeats, own_ends, other_columns) =
-        options.check(&mut text_numbers).with_context(|| format!("nothing of {name} was imported"))?;
+        options.check(&mut text_numbers, &mut turns).with_context(|| format!("nothing of {name} was imported"))?;
     let (mut batch, mut groups, replaced) = (Batch::default(), Groups::default(), repeats.count);
-    let written = options.read("importing", |&Record { line, .. }, write| {
-        if !repeats.is_own_replaced(line, &write.request)
-            && let Some(write) = groups.keep(line, own_ends.mark(write))
-        {
-            batch.add(line, write);
-        }
-        if batch.is_full() { batch.send(connection) } else { Ok(()) }
+    let written = turns.all.iter().try_fold(0, |_, turn| {
+        let row_count = options.read("importing", |&Record { line, .. }, write| {
+            if turns.of(&write) == *turn
+                && !repeats.is_own_replaced(line, &write.request)
+                && let Some(write) = groups.keep(line, own_ends.mark(write))
+            {
+                batch.add(line, write);
+            }
+            if batch.is_full() { batch.send(connection) } else { Ok(()) }
+        })?;
+        batch.send(connection).map(|()| row_count)
     });
     let written = written.and_then(|row_count| {
         for (line, write) in groups.into_writes() {
@@ -136,7 +162,7 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
 }
 
 impl ImportOptions {
-    fn check(&self, text_numbers: &mut TextNumbers) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
+    fn check(&self, text_numbers: &mut TextNumbers, turns: &mut Turns) -> Result<(Repeats, OwnEnds, BTreeSet<String>)> {
         self.table.check()?;
         ensure!(
             self.allow_empty || !crate::empty::may_be_cut_to_nothing(&self.file.metadata()?),
@@ -149,6 +175,7 @@ impl ImportOptions {
         self.read("checking", |record @ &Record { line, .. }, write| {
             other_columns.extend(row::other_columns(record).filter(|_| self.table.key_column.is_none()).cloned());
             own_ends.note(&write);
+            turns.note(&write);
             match record.text(row::MARK)?.as_deref() {
                 _ if self.table.key_column.is_some() => {
                     text_numbers.check(&write).with_context(|| format!("line {line}"))?
@@ -174,7 +201,7 @@ impl ImportOptions {
         let format = Format::choose(self.format, &self.file)?;
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
-        ensure!(metadata.is_file(), "it is not a regular file, and an import reads its file twice");
+        ensure!(metadata.is_file(), "it is not a regular file, and an import reads its file more than once");
         if metadata.len() == 0 {
             return Ok(0);
         }

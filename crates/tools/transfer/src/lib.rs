@@ -11,6 +11,8 @@ mod groups;
 mod import;
 mod numbers;
 mod own_ends;
+#[cfg(test)]
+mod queues;
 mod quotes;
 mod reading;
 mod records;
@@ -20,6 +22,7 @@ mod since;
 mod spreadsheet;
 mod table;
 mod text_numbers;
+mod traces;
 mod undelete;
 mod write;
 
@@ -30,7 +33,7 @@ use anyhow::{Result, bail};
 pub use connection::{Connection, Request};
 pub use export::{ExportOptions, Exported, export, export_as_it_is};
 pub use import::{ImportOptions, Imported, import};
-pub use undelete::{IS_GONE, UndeleteOptions, Undeleted, Verdict, undelete};
+pub use undelete::{IS_GONE, Report, UndeleteOptions, Undeleted, Verdict, undelete};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {

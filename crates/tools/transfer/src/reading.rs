@@ -105,3 +105,7 @@ pub(crate) fn ask_bearing(
     }
     Ok(replies)
 }
+
+pub(crate) fn is_forbidden(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with("NOPERM"))
+}

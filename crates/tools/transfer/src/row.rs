@@ -42,6 +42,9 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    /// Workers take ids from these, so each must come after the keys of its jobs. The likelier a type is to be a queue, the later.
+    pub const QUEUES: [Self; 4] = [Self::Set, Self::Zset, Self::Stream, Self::List];
+
     /// Reads a row's type, or what `TYPE` replies.
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let all = [

@@ -23,6 +23,15 @@ async fn undelete(cluster: &Cluster, options: &[&str]) -> Result<String> {
     output_of(&[&["undelete", "--host", &host, "--port", &port], options].concat()).await
 }
 
+/// What a run prints that must fail.
+async fn failed_undelete(cluster: &Cluster, options: &[&str]) -> Result<String> {
+    let address = cluster.address(CELL)?;
+    let target = ["undelete", "--host", &address.ip().to_string(), "--port", &address.port().to_string()];
+    let output = cellmesh().args(target).args(options).output().await?;
+    ensure!(!output.status.success(), "it has succeeded");
+    Ok(String::from_utf8(output.stdout)?)
+}
+
 /// `undelete` goes by the fleet, which shows a cell as dark for a moment after its link is back.
 async fn heal(cluster: &Cluster) -> Result<()> {
     let shows_darkness = async |expected: bool| {
@@ -138,7 +147,7 @@ async fn a_key_stays_gone_if_its_deadline_has_passed_or_no_one_deadline_fits_it(
     let backup = back_up(&cluster, CELL, drive.path()).await?;
     cluster.run(CELL, "DEL crew").await?;
     cluster.wait_for_reply(CELL, "EXISTS permit", "0").await?;
-    let said = undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
+    let said = failed_undelete(&cluster, &["--backup", &backup, "--match", "*"]).await?;
     assert!(said.contains("left \"crew\": ending in parts") && said.contains("left \"permit\": expired"), "{said}");
     assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
     Ok(())
@@ -235,7 +244,7 @@ async fn writes_that_only_the_backup_has_yet_do_not_count_twice() -> Result<()> 
     write(&cluster, "field-1", &["INCRBY rice 3", "HINCRBY new field 3"]).await?;
     let backup = back_up(&cluster, "field-1", drive.path()).await?;
     cluster.run(CELL, "DEL rice salt").await?;
-    let said = undelete(&cluster, &["--backup", &backup, "--match", "*", "--force"]).await?;
+    let said = failed_undelete(&cluster, &["--backup", &backup, "--match", "*", "--force"]).await?;
     assert!(said.ends_with("restored 1 keys; left 2 not merged yet\n"), "{said}");
     heal(&cluster).await?;
     for (read, expected) in [("GET rice", "3"), ("HGET new field", "3"), ("GET salt", "10")] {
@@ -399,5 +408,78 @@ async fn nothing_is_written_unasked_beside_a_dark_holder_and_what_cannot_come_ba
     undelete(&cluster, &options).await?;
     assert_eq!(cluster.run(CELL, "EXISTS {west}note {east}note {east}crew {east}large").await?, "4");
     assert_eq!(cluster.run(CELL, "SCARD {east}large").await?, "280000");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_waited_for_a_ship_merges_with_its_writes_and_one_that_came_too_late_fails() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    let made =
+        ["INCRBY tally 100", "SADD crew ana", r#"JSON.SET order $ {"kg":1}"#, "SADD anew old", "SADD unnoted old"];
+    write(&cluster, CELL, &made).await?;
+    cluster.wait_for_reply_everywhere("EXISTS tally crew order anew unnoted", "5").await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    write(&cluster, "field-1", &["INCRBY tally 5", "SADD crew ben", "JSON.SET order $.sent 1", "SADD unnoted new"])
+        .await?;
+    cluster.run(CELL, "DEL tally crew order anew unnoted").await?;
+    let options = ["--backup", &backup, "--match", "[^u]*"];
+    assert!(undelete(&cluster, &options).await.unwrap_err().to_string().contains("keeps what they have written"));
+    assert_eq!(cluster.run(CELL, "DBSIZE").await?, "0");
+    write(&cluster, CELL, &["DEL anew", "SADD anew new"]).await?;
+    heal(&cluster).await?;
+    cluster.wait_for_reply(CELL, "EXISTS tally crew order unnoted", "4").await?;
+    for restored in ["restored 3 keys", "restored 0 keys"] {
+        let said = undelete(&cluster, &options).await?;
+        assert!(said.contains(restored), "{said}");
+        for (read, expected) in [
+            ("GET tally", "105"),
+            ("SMEMBERS crew", "[ana, ben]"),
+            ("JSON.GET order", r#"{"kg":1,"sent":1}"#),
+            ("SMEMBERS anew", "[new]"),
+        ] {
+            cluster.wait_for_reply_everywhere(read, expected).await?;
+        }
+    }
+    let said = failed_undelete(&cluster, &["--backup", &backup, "--match", "unnoted"]).await?;
+    assert!(said.starts_with("left \"unnoted\": existing with only later writes"), "{said}");
+    cluster.wait_for_reply(CELL, "SMEMBERS unnoted", "[new]").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn final_removals_hold_and_the_dry_run_lists_their_keys() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    write(&cluster, CELL, &["SADD crew 16 17", "HSET only f 1", "SET order packed"]).await?;
+    let backup = back_up(&cluster, CELL, drive.path()).await?;
+    write(&cluster, CELL, &["MESH FINAL SREM crew 17", "MESH FINAL HDEL only f", "MESH FINAL DEL order", "DEL crew"])
+        .await?;
+    let options = ["--backup", &backup, "--match", "*", "--dry-run"];
+    for options in [&options[..], &options[..4]] {
+        let said = undelete(&cluster, options).await?;
+        assert!(said.contains("left out of \"crew\", since MESH FINAL has removed them: 1 members"), "{said}");
+        assert!(said.ends_with(" 1 keys; left 2 removed by MESH FINAL\n"), "{said}");
+    }
+    assert_eq!([cluster.run(CELL, "SMEMBERS crew").await?, cluster.run(CELL, "DBSIZE").await?], ["[16]", "1"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_behind_a_neighbour_that_passes_on_none_of_its_keys_counts_as_dark() -> Result<()> {
+    let truck = CellPlan { neighbors: vec!["ship".into()], ..CellPlan::field("truck", ["{a}", "{b}"]) };
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{a}"])).with(truck)).await?;
+    let drive = tempfile::tempdir()?;
+    write(&cluster, CELL, &["MESH LIMIT ship RATE 10mbit", "SADD {b}crew ann bob"]).await?;
+    cluster.wait_for_reply("ship", "MESH LIMIT ship", &cluster.run(CELL, "MESH LIMIT ship").await?).await?;
+    let backup = back_up(&cluster, CELL, &drive.path().join("backup")).await?;
+    cluster.relay.separate("truck", CELL, Cut::Reset);
+    let is_shown = async || {
+        let fleet = cluster.run(CELL, "MESH FLEET").await?;
+        ensure!(fleet.contains(r#""lacks_a_home":true"#), "{fleet}");
+        Ok(())
+    };
+    cluster.wait_for("the fleet to show the truck behind the ship", is_shown).await?;
+    cluster.run(CELL, "DEL {b}crew").await?;
+    let refusal = undelete(&cluster, &["--backup", &backup, "--match", "{b}*"]).await.unwrap_err().to_string();
+    assert!(refusal.contains("would come back: truck"), "{refusal}");
     Ok(())
 }

@@ -40,7 +40,7 @@ pub use self::lost_disks::{Fate, Finding, LostDisk, LostDisks};
 pub(crate) use self::orders::Orders;
 pub use self::parts::TransactionNotes;
 pub use self::report::{Contact, Fleet, Loss, Objection};
-pub(crate) use self::roster::Roster;
+pub(crate) use self::roster::{LOST_DISKS_NOTE, Roster};
 pub use self::rows::Row;
 pub use self::versions::{Program, Release, Versions};
 pub use self::vitals::{CHECKUP_PERIOD, Checkup};

@@ -30,7 +30,7 @@ use crate::wire::fleet::{MemoryWord, Reading};
 const NOTE: &str = "mesh/fleet";
 const TESTIMONIES_NOTE: &str = "mesh/testimonies";
 const VERSIONS_NOTE: &str = "mesh/versions";
-const LOST_DISKS_NOTE: &str = "mesh/lost-disks";
+pub(crate) const LOST_DISKS_NOTE: &str = "mesh/lost-disks";
 
 /// How often backlogs are read. Writes count as unsent once a home has waited this long for them.
 const READING_PERIOD: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Position, Spans, Tier};
+use cellmesh_crdt::{CellId, Position, Spans, Tier, without};
 use cellmesh_map::{Cell, Limit, Limits, Map, Standing, Status, Stretch};
 use serde::Serialize;
 
@@ -36,6 +36,8 @@ pub struct Row<'a> {
     stalled_seconds: u64,
     /// Whether it runs on another disk than the map has for it, which only the voters can change.
     disk_replaced: bool,
+    /// Whether it is a linked field cell whose writes to some range may reach no home.
+    lacks_a_home: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -72,6 +74,16 @@ impl Fleet {
             }
         }
         let settings = map.settings();
+        // Neighbours that do not carry a cell's link pass on only what they hold themselves.
+        let is_stranded = |cell: &Cell| {
+            let (name, none) = (cell.name(), Spans::new());
+            let held = |name: &CellId| listed.get(name).unwrap_or(&none);
+            let holds_less = |other: &CellId| self.is_linked(other) && !without(held(name), held(other)).is_empty();
+            !cell.is_core()
+                && self.is_linked(name)
+                && self.vitals.get(name).is_some_and(|vitals| !vitals.has_link_to_core)
+                && map.neighborhood(name).iter().any(holds_less)
+        };
         let row = |cell: &'a Cell| {
             let (contact, held) = (self.cells.get(cell.name())?, listed.get(cell.name()));
             let stretches = held.into_iter().flat_map(Spans::iter).filter_map(Stretch::around);
@@ -103,6 +115,7 @@ impl Fleet {
                 disk_free_bytes: vitals.and_then(|vitals| vitals.disk_free_bytes),
                 stalled_seconds,
                 disk_replaced,
+                lacks_a_home: contact.lacks_a_home || is_stranded(cell),
             })
         };
         map.cells().filter_map(row).collect()

@@ -163,16 +163,17 @@ fn add(entry: &mut Entry, args: Args) -> Outcome {
 
 fn writes(entry: &mut Entry, _: Args) -> Outcome {
     let mut writes = Vector::default();
-    entry.scan(b"", &mut |unit| {
-        unit.parts.iter().flat_map(|part| &part.versions).for_each(|version| writes = writes.with(version.dot));
+    // Hiding what has ended or was erased makes up versions that no write has made.
+    entry.stored().scan(b"", &mut |unit| {
+        let dots = unit.parts.iter().flat_map(|part| &part.versions).map(|version| version.dot);
+        dots.filter(|dot| !dot.is_pending()).for_each(|dot| writes = writes.with(dot));
         ControlFlow::Continue(())
     });
     Ok(Reply::bulk(postcard::to_stdvec(&writes).expect("a vector can be encoded")))
 }
 
 fn seen(entry: &mut Entry, args: Args) -> Outcome {
-    let writes = postcard::from_bytes(args[0]).map_err(|_| Failure::new("ERR that is no reply of KEY.WRITES"))?;
-    Ok(entry.seen().covers(&writes).into())
+    Ok(entry.seen().covers(&crate::revival::parse_writes(args[0])?).into())
 }
 
 fn deadline(word: &[u8]) -> Outcome<Option<u64>> {

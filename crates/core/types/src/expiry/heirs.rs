@@ -4,7 +4,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Dot, Key, Part, Unit};
+use cellmesh_crdt::{Blob, Dot, Key, Part, Unit, Vector};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -25,6 +25,9 @@ use crate::{number, payload, value};
 pub(super) const HEIRS: &[u8] = &[0, 0, 3];
 /// The name of the part that holds [`Overruled`] lives once the records which had overruled them have gone.
 pub(super) const OVERRULED: &[u8] = &[0, 0, 4];
+
+/// The name of the part that lists deleted writes whose heirs are [still to come](crate::revival). It reads as a page with none.
+const AWAITED: &[u8] = &[0, 0, 3, 0];
 
 pub(super) fn holds_heirs(part: &Part) -> bool {
     (*part.name).starts_with(HEIRS)
@@ -133,6 +136,29 @@ impl Heirs {
             let name = payload::join(&[HEIRS, &payload::encode(&first.heirs.1)]);
             stored.put(EXPIRY_UNIT, &name, 0, payload::encode(&Self { writes, ..Self::default() }));
         }
+    }
+
+    /// Notes that these writes are deleted, as are any heirs that the key has had.
+    pub fn note_awaited(stored: &mut dyn Key, writes: Vector) {
+        let heads = stored.unit(EXPIRY_UNIT).map(|unit| unit.versions(HEIRS)).unwrap_or_default();
+        let writes = heads.iter().fold(writes, |writes, head| writes.with(head.dot));
+        stored.put(EXPIRY_UNIT, AWAITED, 0, payload::encode(&(Self::default(), writes)));
+    }
+
+    /// Whether that was noted of these writes, and no undelete has run since.
+    pub fn are_awaited(stored: &mut dyn Key, writes: &Vector) -> bool {
+        let Some(unit) = stored.unit(EXPIRY_UNIT) else { return false };
+        let mut notes = unit.versions(AWAITED).iter().filter_map(payload::decode::<(Self, Vector)>);
+        notes.any(|(_, deleted)| deleted.covers(writes) && unit.versions(HEIRS).iter().all(|it| deleted.has(it.dot)))
+    }
+
+    /// Whether an undelete has run after these writes.
+    pub fn have_come_since(stored: &mut dyn Key, writes: &Vector) -> bool {
+        stored.unit(EXPIRY_UNIT).is_some_and(|unit| unit.versions(HEIRS).iter().any(|it| !writes.has(it.dot)))
+    }
+
+    pub fn forget_awaited(stored: &mut dyn Key) {
+        stored.remove(EXPIRY_UNIT, AWAITED);
     }
 
     /// The last heir of each lineage.
@@ -271,7 +297,7 @@ impl<Steps: AsRef<[u8]> + Default> Heirs<Steps> {
 }
 
 impl Expiry {
-    /// Whether a key that shows nothing has a write that has not ended, in a type whose edits do not make it exist.
+    /// Whether a key has a write that has not ended: one that shows, or one in a type whose edits do not make it exist.
     pub(crate) fn spares_an_edit(&self, key: &mut dyn Key, clock_ms: u64) -> bool {
         let survives = |unit: &Unit| {
             let mut versions = unit.parts.iter().flat_map(|part| &part.versions);
@@ -282,6 +308,7 @@ impl Expiry {
             }
         };
         [Kind::Document, Kind::List, Kind::Stream].iter().any(|kind| scan_prefix(key, &[kind.tag()], survives))
+            || Kind::ALL.into_iter().any(|kind| value::shows(key, kind))
     }
 
     /// Deletes what has ended and no more, so that a group's later reads stay without it.

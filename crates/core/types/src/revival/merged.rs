@@ -8,7 +8,6 @@ use itertools::Itertools;
 use crate::erasure::ERASURE_UNIT;
 use crate::expiry::EXPIRY_UNIT;
 use crate::kind::{Kind, for_each_unit};
-use crate::lost::Needs;
 use crate::memory_key::{MemoryKey, Surroundings};
 
 /// The merge of some replicas of a key. All of it is in memory.
@@ -21,9 +20,8 @@ impl Default for Merged {
 }
 
 impl Merged {
-    /// Merges one more replica. Deadlines go by the latest of the clocks.
+    /// Merges one more replica. Deadlines go by the latest of the clocks. A payload is lost only if all have lost it.
     pub fn add(&mut self, replica: &mut dyn Key) {
-        Needs::All.check(replica);
         let absent = self.0.units().map(|unit| (unit.name.clone(), Unit::named(unit.name.clone())));
         let mut listed: BTreeMap<Blob, Unit> = absent.collect();
         for_each_unit(replica, b"", |unit| _ = listed.insert(unit.name.clone(), unit.clone()));
@@ -31,6 +29,13 @@ impl Merged {
         for (name, theirs) in listed {
             let mut unit = self.0.unit(&name).cloned().unwrap_or_else(|| Unit::named(name));
             frame.merge_unit(&known, &mut unit, &theirs, Reach::Whole);
+            for part in &mut unit.parts {
+                for version in part.versions.iter_mut().filter(|version| version.is_lost()) {
+                    if let Some(other) = theirs.versions(&part.name).iter().find(|other| other.dot == version.dot) {
+                        version.payload = other.payload.clone();
+                    }
+                }
+            }
             self.0.replace_unit(unit);
         }
         let own = &mut self.0.surroundings;

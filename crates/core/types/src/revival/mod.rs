@@ -6,6 +6,7 @@
 
 mod merged;
 mod page;
+mod traces;
 
 use cellmesh_crdt::protocol::V8;
 use cellmesh_crdt::{Dot, Key};
@@ -15,6 +16,7 @@ use itertools::Itertools;
 pub use self::merged::Merged;
 use self::page::Page;
 pub(crate) use self::page::{Saved, SavedNumber};
+pub(crate) use self::traces::parse_writes;
 use crate::arguments::Args;
 use crate::command::Command;
 use crate::entry::Entry;
@@ -23,11 +25,16 @@ use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::{number, payload, stream, value};
 
-pub(crate) const COMMANDS: &[Command] =
-    &[Command::read("key.saved", 3, saved), Command::read("key.unfinished", 2, unfinished)];
+pub(crate) const COMMANDS: &[Command] = &[
+    Command::read("key.saved", 3, saved),
+    Command::read("key.unfinished", 2, unfinished),
+    Command::read("key.traces", 3, traces::traces),
+    Command::read("key.sealed", 3, traces::sealed),
+];
 
 /// A page holds stored forms, which no type's own command has checked.
-pub(crate) const OPERATORS_COMMANDS: &[Command] = &[Command::write("key.revive", 3, revive)];
+pub(crate) const OPERATORS_COMMANDS: &[Command] =
+    &[Command::write("key.revive", -3, revive), Command::write("key.await", 3, traces::note_missing)];
 
 /// `cursor`. Gives the next cursor or nil, and a page.
 fn saved(entry: &mut Entry, args: Args) -> Outcome {
@@ -40,15 +47,36 @@ fn unfinished(entry: &mut Entry, _: Args) -> Outcome {
     Ok(cursor.map_or(Reply::Null, Reply::from))
 }
 
-/// `page`. Gives 0 unless it is the page that the key needs next, or else 1, and 2 if a group was left out.
+/// `page [writes]`. Gives 0 unless it is the page that the key needs next, or else 1, and 2 if a group was left out.
+///
+/// A key that exists needs a first page only if it was [noted](traces) as missing with these writes.
 fn revive(entry: &mut Entry, args: Args) -> Outcome {
-    let page = Page::parse(args[0]).ok_or(Failure::new("ERR that is no reply of KEY.SAVED"))?;
+    let mut page = Page::parse(args[0])?;
+    let is_awaited = match args[1..] {
+        [] => false,
+        [writes] => Heirs::are_awaited(entry.stored(), &parse_writes(writes)?),
+        _ => return Err(Failure::SYNTAX),
+    };
+    page.leave_out_sealed(entry);
     let Page { kind, from, next, deadline_ms, lives, heirs, last_unit, mut items, mut numbers } = page;
     let earlier = entry.unfinished().filter(|it| Some(&it.cursor) == from.as_ref());
-    let fits = match from {
-        None => !entry.exists() && deadline_ms.is_none_or(|deadline_ms| deadline_ms > entry.clock_ms()),
-        Some(_) => entry.kind() == Some(kind) && earlier.is_some(),
+    let (has_any, is_running) = (items.len() + numbers.len() > 0, deadline_ms.is_none_or(|it| it > entry.clock_ms()));
+    let (shown, is_first) = (entry.kind(), from.is_none());
+    let fits = match shown {
+        None if is_first => is_running && (has_any || next.is_some()),
+        // All members of the earlier pages may have had seals.
+        None => is_running && earlier.is_some() && !entry.has_expired_data(),
+        Some(shown) if shown != kind => false,
+        // A life that is set now would also cover what is there, and a group cannot be merged with its namesake.
+        Some(_) if is_first => {
+            is_awaited
+                && is_running
+                && Heirs::life_for(entry.stored(), &lives, deadline_ms).is_none_or(|it| it == entry.deadline_ms())
+                && !(kind == Kind::Stream && stream::saved::leave_out_live_groups(entry, &mut items))
+        }
+        Some(_) => earlier.is_some(),
     };
+    let begins = is_first || shown.is_none();
     if !fits {
         return Ok(Reply::count(0));
     }
@@ -60,6 +88,7 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
             numbers.iter_mut().for_each(|it| it.estate.lose_to_survivors(entry, &it.unit, &it.place));
         }
         entry.forget_ended();
+        Heirs::forget_awaited(entry.stored());
         Heirs::amend_notes(entry.stored(), &lives, &heirs.lives, deadline_ms);
     }
     let mut heirs = if earlier.is_none() { heirs } else { Heirs::read_head(entry.stored()) };
@@ -82,11 +111,12 @@ fn revive(entry: &mut Entry, args: Args) -> Outcome {
         true => Heirs::write_page(entry.stored(), lineages),
         false => heirs.writes.extend(lineages),
     }
-    let (began, last_unit) = earlier.map_or((began, last_unit), |it| (it.began, it.last_unit));
+    let (began, last_unit) = earlier.filter(|_| !begins).map_or((began, last_unit), |it| (it.began, it.last_unit));
     heirs.unfinished = next.map(|cursor| Unfinished { cursor, began, last_unit });
     // From here on, the lives that other cells have set cover the heirs.
     heirs.write(entry.stored());
-    if from.is_none()
+    if begins
+        && has_any
         && let Some(deadline_ms) = Heirs::life_for(entry.stored(), &lives, deadline_ms)
     {
         entry.set_deadline(deadline_ms);

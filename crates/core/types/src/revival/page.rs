@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::entry::Entry;
 use crate::expiry::{Heirs, Lives};
+use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, for_each_unit};
 use crate::number::{self, Estate, Number, WHOLE_UNIT};
 use crate::value::{self, ASSIGNMENT};
@@ -117,7 +118,21 @@ impl Page {
         Some(Self { kind, from, next, deadline_ms, lives, heirs, last_unit, items, numbers })
     }
 
-    pub fn parse(bytes: &[u8]) -> Option<Self> {
+    pub fn units(&self) -> impl Iterator<Item = &Blob> {
+        self.items.iter().map(|item| &item.unit).chain(self.numbers.iter().map(|number| &number.unit))
+    }
+
+    /// A final removal is a decision, which no backup from before it undoes.
+    pub fn leave_out_sealed(&mut self, entry: &mut Entry) {
+        self.items.retain(|item| !entry.is_member_sealed(&item.unit));
+        self.numbers.retain(|number| !entry.is_member_sealed(&number.unit));
+    }
+
+    pub fn parse(bytes: &[u8]) -> Outcome<Self> {
+        Self::decode(bytes).ok_or(Failure::new("ERR that is no reply of KEY.SAVED"))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
         let page: Self = postcard::from_bytes(bytes).ok()?;
         let is_of_kind =
             |unit: &Blob| Kind::named(unit) == Some(page.kind) && (page.kind.is_collection() || unit.len() == 1);

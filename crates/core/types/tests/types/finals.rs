@@ -254,7 +254,7 @@ fn a_document_that_ends_it_replaces_the_increments_that_another_cell_undeletes()
 }
 
 #[test]
-fn an_undelete_ends_it() {
+fn a_page_from_a_backup_ends_that_of_a_key_and_not_that_of_a_member() {
     for [write, removal, count, ..] in PLACES {
         let mut cells = play(&format!("a: {write}"));
         let page = pages(&mut backup_of(&cells[0])).remove(0);
@@ -262,9 +262,11 @@ fn an_undelete_ends_it() {
         cells[1].clock_ms += 1000;
         cells[1].run(&write.replace('7', "8"));
         merge_all(&mut cells);
-        assert_eq!(revive(&mut cells[0], &page), "1");
+        let (is_of_key, listed) = (removal == "DEL k", cells[1].conflicts("k").join(""));
+        let due = if is_of_key { ["1", ""] } else { ["0", &listed] };
+        assert_eq!(revive(&mut cells[0], &page), due[0]);
         merge_all(&mut cells);
-        assert_eq!([cells[1].run(count), cells[1].conflicts("k").join("")], ["1", ""], "{write}");
+        assert_eq!([cells[1].run(count), cells[1].conflicts("k").join("")], due, "{write}");
     }
 }
 

@@ -65,6 +65,32 @@ fn outcome_of_early_return(mistake: &str, shared: &str, unseen: &str, dark: &str
     Some(future(cells))
 }
 
+/// The same if an undelete has had to wait for the ship, whatever that has written. It is empty if the cell has refused, as not exact.
+fn outcome_of_waiting(mistake: &str, shared: &str, unseen: &str, dark: &str) -> Vec<String> {
+    let mut cells = apart(shared, unseen, dark);
+    let mut backup = backup_of(&cells[0]);
+    mistake.split("; ").for_each(|line| _ = cells[0].run(line));
+    if with_writes_of(&mut backup, &mut cells[0], &[b"KEY.AWAIT", b"k"]) == "0" {
+        assert!(mistake.starts_with("EXPIRE"), "{mistake}");
+        return Vec::new();
+    }
+    merge_all(&mut cells);
+    let (page, before) = (pages(&mut backup).remove(0), cells[0].units("k"));
+    if with_writes_of(&mut backup, &mut cells[0], &[b"KEY.REVIVE", b"k", &page]) != "1" {
+        let is_new_value = (dark.starts_with("SET") || mistake.starts_with("SET")) && backup.run("TTL k") != "-1";
+        assert!(is_new_value || dark.contains("SETID") || unseen.contains("EXPIRE"), "{shared} | {dark} | {mistake}");
+        assert_eq!(cells[0].units("k"), before);
+        return Vec::new();
+    }
+    future(cells)
+}
+
+/// Runs a command whose last argument is what the backup's `k` consists of.
+pub fn with_writes_of(backup: &mut Cell, cell: &mut Cell, words: &[&[u8]]) -> String {
+    let writes = backup.call(&[b"KEY.WRITES", b"k"]);
+    show(&cell.call(&[words, &[writes.as_bytes().unwrap()]].concat()))
+}
+
 fn apart(shared: &str, unseen: &str, dark: &str) -> [Cell; 3] {
     let mut cells = play("merge");
     run(&mut cells, 0, shared);
@@ -105,7 +131,8 @@ fn check_after(mistakes: &[&str], shared: &str, unseen: &str, dark: &[&str]) {
         for mistake in mistakes {
             let [once, twice] = [1, 2].map(|deletions| outcome_after(mistake, &shared, unseen, &dark, deletions));
             let early = outcome_of_early_return(mistake, &shared, unseen, &dark).unwrap_or_default();
-            for (how, got) in [("once", once), ("twice", twice), ("early", early)] {
+            let waited = outcome_of_waiting(mistake, &shared, unseen, &dark);
+            for (how, got) in [("once", once), ("twice", twice), ("early", early), ("waited", waited)] {
                 if let Some((at, (due, got))) = due.iter().zip(&got).enumerate().find(|(_, (due, got))| due != got) {
                     wrong.push(format!("{first_life} | {dark} | {mistake} | {how}: read {at} is {got}, not {due}"));
                 }
@@ -211,6 +238,14 @@ fn what_the_ship_never_saw_outlives_its_deadline_and_beats_its_earlier_write() {
     check("SADD k m", "SADD k late", &["SADD k o"]);
     let [due, got] = [0, 1].map(|deletions| outcome("SET k first", "SET k third", "SET k second", deletions));
     assert_eq!((&got, &*got[0]), (&due, "[string, -1, third]"));
+}
+
+#[test]
+fn an_undelete_that_has_waited_puts_no_write_under_a_deadline_that_it_had_outlived() {
+    for (made, dark) in [("INCRBY k 100", "INCRBY k 5"), ("SADD k m", "SADD k n"), ("RPUSH k a", "RPUSH k b")] {
+        let got = outcome_of_waiting("DEL k", made, "EXPIRE k 25", dark);
+        assert!(got.is_empty() || got == outcome(made, "EXPIRE k 25", dark, 0), "{made}: {got:?}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use cellmesh_types::testing::{Cell, merge_all};
 use itertools::Itertools;
 
 use crate::folding::run_round;
-use crate::revival::{backup_of, future, pages, revive};
+use crate::revival::{backup_of, future, pages, revive, with_writes_of};
 use crate::script::play;
 
 /// Deletes `k` and brings it back, with a client's commands after the first page.
@@ -310,4 +310,68 @@ fn only_the_winner_of_a_conflict_comes_back() {
     assert_eq!(cell.conflicts("k"), ["f=1"]);
     delete_and_revive(&mut cell, &[]);
     assert_eq!((cell.run("HGET k f"), cell.conflicts("k")), ("2".into(), vec![]));
+}
+
+#[test]
+fn a_cell_has_seen_the_writes_of_a_number_that_expired_and_began_anew() {
+    for add in ["INCRBY k 5", "HINCRBY k f 5", "ZINCRBY k 5 m"] {
+        let [mut cell, ..] = play(&format!("a: {add}; a: EXPIRE k 1; wait 2; a: {add}"));
+        let (mut backup, before) = (backup_of(&cell), cell.run("KEY.READ k 0"));
+        cell.run("DEL k");
+        assert_eq!(with_writes_of(&mut backup, &mut cell, &[b"KEY.SEEN", b"k"]), "1", "{add}");
+        assert_eq!([revive(&mut cell, &pages(&mut backup)[0]), cell.run("KEY.READ k 0")], ["1".into(), before]);
+    }
+}
+
+#[test]
+fn a_key_that_exists_is_merged_once_and_only_if_it_was_noted_as_missing_and_not_replaced() {
+    for (is_noted, later, due) in [
+        (true, "EXISTS k", "105"),
+        (true, "INCR k", "106"),
+        (false, "EXISTS k", "5"),
+        (true, "SET k 7", "7"),
+        (true, "DEL k; INCR k", "1"),
+    ] {
+        for has_round in [false, true] {
+            let mut cells = play("a: INCRBY k 100; merge; b: INCRBY k 5");
+            let mut backup = backup_of(&cells[0]);
+            assert_eq!(with_writes_of(&mut backup, &mut cells[0], &[b"KEY.AWAIT", b"k"]), "0");
+            cells[0].run("DEL k");
+            is_noted.then(|| with_writes_of(&mut backup, &mut cells[0], &[b"KEY.AWAIT", b"k"]));
+            assert_eq!(cells[0].run("EXISTS k"), "0");
+            merge_all(&mut cells);
+            has_round.then(|| run_round(&mut cells));
+            later.split("; ").for_each(|line| _ = cells[0].run(line));
+            merge_all(&mut cells);
+            let page = pages(&mut backup).remove(0);
+            for at in [0, 2, 0] {
+                with_writes_of(&mut backup, &mut cells[at], &[b"KEY.REVIVE", b"k", &page]);
+            }
+            merge_all(&mut cells);
+            assert_eq!(cells[0].run("GET k"), due, "{is_noted}, {later}, {has_round}");
+        }
+    }
+}
+
+#[test]
+fn a_members_final_removal_holds_through_an_undelete_also_if_it_empties_a_page() {
+    let members = |count: usize| (0..count).map(|number| format!("{number:05}")).join(" ");
+    for (made, removal, count) in [
+        ("SADD k 1 2".into(), "SREM k 1".into(), "SCARD k"),
+        ("HSET k f 1 g 1; a: HINCRBY k f 2".into(), "HDEL k f".into(), "HLEN k"),
+        ("ZADD k 1 m; a: ZINCRBY k 2 n".into(), "ZREM k n".into(), "ZCARD k"),
+        ("EDGE.ADD k x y 1; a: EDGE.ADD k y z 1".into(), "EDGE.DEL k x y".into(), "EDGE.COUNT k"),
+        (format!("SADD k {}", members(10_001)), format!("SREM k {}", members(10_000)), "SCARD k"),
+    ] {
+        for life in ["PERSIST k", "EXPIRE k 100"] {
+            let [mut cell, ..] = play(&format!("a: {made}; a: {life}"));
+            let (saved, ttl) = (pages(&mut cell), cell.run("TTL k"));
+            cell.run(&format!("MESH FINAL {removal}"));
+            cell.run("DEL k");
+            saved.iter().for_each(|page| assert_eq!(revive(&mut cell, page), "1"));
+            assert_eq!([cell.run(count), cell.run("TTL k")], ["1".into(), ttl], "{count}, {life}");
+            cell.clock_ms += 200_000;
+            assert_eq!(cell.run(count), if life == "PERSIST k" { "1" } else { "0" });
+        }
+    }
 }

@@ -7,7 +7,8 @@ use cellmesh_courier::{Chunk, Limits, Record, frames};
 use cellmesh_crdt::{Border, CellId, Frame, Knowledge, Span, Spans};
 use cellmesh_map::Map;
 use cellmesh_mesh::{View, note_courier_file};
-use cellmesh_replica::{Refusal, Source, Verdict};
+use cellmesh_replica::{LostCursor, Refusal, Source, Verdict};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -88,6 +89,7 @@ impl Intake {
                         self.merge_chunk(chunk, span, source, &mut merged)?;
                     }
                 }
+                merged.units += self.restore_payloads(chunk, &kept)?;
             }
         }
         // The next record may build on a key that this one has completed, and the last must leave all of them readable.
@@ -116,6 +118,25 @@ impl Intake {
             merged.units += frame.keys.iter().map(|delta| delta.units.len() as u64).sum::<u64>();
         }
         Ok(())
+    }
+
+    /// No frame brings a payload that damage took, since its write is known. Returns how many the chunk had.
+    fn restore_payloads(&self, chunk: &Chunk, kept: &Spans) -> Result<u64> {
+        const PAGE: usize = 256;
+        let (replica, mut count) = (self.storage.replica(), 0);
+        let positions = (replica.lost_key_count() > 0).then(|| chunk.positions().minmax().into_option());
+        let Some((first, last)) = positions.flatten() else { return Ok(0) };
+        let mut page = replica.lost_values(&LostCursor::before(first), PAGE)?;
+        while let Some(end) = page.last().filter(|_| page[0].position() <= last) {
+            for value in page.iter().filter(|value| kept.contains(&Border::before(value.position()))) {
+                if let Some(payload) = chunk.payload_of(value) {
+                    replica.restore_payload(value, payload.clone())?;
+                    count += 1;
+                }
+            }
+            page = replica.lost_values(&LostCursor::after(end), PAGE)?;
+        }
+        Ok(count)
     }
 
     /// Returns whether the cell still keeps the frame's range.
