@@ -23,7 +23,7 @@ if its own time ends first. Later it waits only for what is in reach. After a mi
 
 When a link ends, its cell's own writes get only 0.5 s more. Otherwise a leader's crash would refuse every read of the tag for 5 s.
 
-A pop does not know which writes came with its element, so it takes all that the replica had of its key. What the replica has all over the tag is sure to exist there. What the key has beyond that is
+A pop does not know which writes came with its element, so it takes what the replica had of its key from [the element's own writers](origins-of-elements.md). What the replica has all over the tag is sure to exist there. What the key has beyond that is
 a *guess*: it is a backlog that has passed this key first, or else a trace of old borders. A guess is waited for 2 s at most, unless it is in reach. Its writers are first [asked what they have there](bugs/check-18-the-check-with-messages-and-leaders.md#pops-stall-after-a-split-inside-a-tag).
 
 ## Who waits

@@ -47,4 +47,6 @@ pub use repeats::{KeptChunks, SentChunks};
 pub use serving::{Asked, Batch, Batches, Inbox, Outbox};
 pub use succession::{piece_at, succession_at, successions};
 pub use table::Table;
-pub use wire::{Answer, Ask, Cause, Direction, Handout, Run, STREAMS, Sight, WireError, greeting, limit_requests};
+pub use wire::{
+    Answer, Ask, Cause, Direction, Handout, Origin, Run, STREAMS, Sight, WireError, greeting, limit_requests,
+};

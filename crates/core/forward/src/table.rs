@@ -56,6 +56,20 @@ impl Table {
         Stretch { start: range.start.max(tag.start), end: range.end.min(tag.end) }
     }
 
+    /// The parts of that tag which lie in other ranges, as they do once it has been split.
+    #[inline]
+    pub fn other_parts_of_tag(&self, position: Position) -> impl Iterator<Item = Stretch> {
+        let (tag, own) = (Stretch::from(position.tag_range()), self.index_of(position));
+        let others = (self.index_of(tag.start)..=self.index_of(tag.end)).filter(move |index| *index != own);
+        others.map(move |index| self.tag_around(self.starts[index].max(tag.start)))
+    }
+
+    /// Whether that tag lies in several ranges.
+    #[inline]
+    pub fn splits_tag_of(&self, position: Position) -> bool {
+        self.tag_around(position) != position.tag_range().into()
+    }
+
     /// The writes, each over its whole range.
     pub fn spread(&self, writes: &Knowledge) -> Knowledge {
         let ranges = (0..self.starts.len()).map(|index| self.stretch(index).span());

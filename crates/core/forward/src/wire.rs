@@ -126,18 +126,36 @@ pub struct Handout {
     /// The same for those that are too old to be under way unannounced.
     #[serde(deserialize_with = "crate::metered_list")]
     pub old_writes: Vec<(Position, Dot)>,
+    /// One for each queue. They cross a link in an item of their own.
+    #[serde(skip)]
+    pub origins: Vec<Origin>,
+}
+
+/// What the cells that pushed some elements of one queue may have written before them, elsewhere in its hash tag.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Where the queue lies.
+    pub queue: Position,
+    /// Those writes, as far as its replica lacks them somewhere in its part of the tag.
+    pub ahead: Vector,
+    /// All those of field cells.
+    pub of_field_cells: Vector,
+    /// Whether a core cell ran one of the pushes. Any home may then have run the writes before it.
+    pub is_of_core: bool,
 }
 
 impl Handout {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty() && self.old_writes.is_empty()
+        self.writes.is_empty() && self.old_writes.is_empty() && self.origins.is_empty()
     }
 
     /// Adds another.
     pub fn join(&mut self, other: &Self) {
         self.writes.extend_from_slice(&other.writes);
         self.old_writes.extend_from_slice(&other.old_writes);
+        self.origins.extend_from_slice(&other.origins);
+        self.origins.dedup();
     }
 }
 
@@ -206,6 +224,8 @@ pub(crate) enum Item {
     Parted,
     /// From protocol 7 on: that of the answers after it.
     Handout(Handout),
+    /// From protocol 9 on: those of the elements in the answers after it. The first may have none, and says that they are told.
+    Origins(#[serde(deserialize_with = "crate::metered_list")] Vec<Origin>),
 }
 
 /// What a cell tells its links of itself.

@@ -30,6 +30,12 @@ pub(crate) fn is_sum(command: &Command) -> bool {
     command.is_write && (command.is_of_stock() || SUMS.contains(&command.name))
 }
 
+/// Whether the command may add an element for a later pop.
+#[inline]
+pub(crate) fn enqueues(command: &Command) -> bool {
+    command.is_write && !command.only_removes && matches!(command.group(), "list" | "set" | "sortedset" | "stream")
+}
+
 /// Whether the command takes an element from a queue, for its client to work on.
 #[inline]
 pub(crate) fn hands_out(command: &Command) -> bool {
@@ -99,7 +105,7 @@ impl cellmesh_forward::Work for Work {
                 ("zadd", 4) | ("append" | "hset" | "sadd" | "edge.add", _) => Some(command.name),
                 _ => None,
             },
-            enqueues: !command.only_removes && matches!(command.group(), "list" | "set" | "sortedset" | "stream"),
+            enqueues: enqueues(command),
         });
         let all = each.reduce(|all, one| Nature {
             is_sum: all.is_sum && one.is_sum,

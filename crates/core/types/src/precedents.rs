@@ -23,8 +23,8 @@ pub struct Precedent {
 
 /// What pushes and pops ask of the cell that runs them.
 pub trait Precedence {
-    /// The precedents of an element that is pushed now.
-    fn of_push(&self, element: &[u8]) -> Vec<Precedent>;
+    /// The precedents of an element that is pushed to this list now.
+    fn of_push(&self, queue: &[u8], element: &[u8]) -> Vec<Precedent>;
 
     /// Takes those of an element that is to be popped now, and says whether it may be. If not, the command fails and changes nothing.
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
@@ -35,13 +35,16 @@ pub trait Precedence {
     /// Takes such a unit once more, if a pop or a move is to give its element.
     fn note_pop(&self, popped: Popped, unit: &Unit, closings: &[Closing]);
 
+    /// Takes the unit of an element, a member or an entry that a client is given to work on, with the name of its key.
+    fn note_given(&self, key: &[u8], unit: &Unit);
+
     /// Shows it a command that has run, with its keys in the order of [`Command::keys`].
     fn review(&self, command: &Command, args: &[&[u8]], keys: &mut [&mut dyn Key], reply: &Reply);
 }
 
 /// Stores those of an element that has just been pushed.
 pub(crate) fn store(entry: &mut Entry, unit: &[u8], element: &[u8]) {
-    let precedents = entry.precedence.map(|it| it.of_push(element)).unwrap_or_default();
+    let precedents = entry.precedence.map(|it| it.of_push(entry.name, element)).unwrap_or_default();
     if !precedents.is_empty() {
         let stored = payload::encode(&(entry.clock_ms() / 1000, precedents));
         entry.put(unit, PRECEDENTS, 0, stored);
@@ -54,6 +57,12 @@ pub(crate) fn hand_out(entry: &mut Entry, unit: &[u8]) -> bool {
     entry.read(unit, |unit, _| stored(unit)).is_none_or(|(push, (second, precedents))| {
         precedence.hand_out(push, entry.clock_ms().saturating_sub(second.saturating_mul(1000)), precedents)
     })
+}
+
+/// Tells the cell of a set's member or a stream's entry that a client is given to work on.
+pub(crate) fn note_given(entry: &mut Entry, unit: &[u8]) {
+    let (Some(precedence), key) = (entry.precedence, entry.name) else { return };
+    entry.unit(unit).into_iter().for_each(|unit| precedence.note_given(key, unit));
 }
 
 /// Those of an element, each with the name of its write.

@@ -3,6 +3,7 @@
 //! No client has seen those writes, so they are no [debt](super::debt): they turn no route, end no session and hold up no plain
 //! write. Each read takes along those that lie at its keys, and its replica waits for them while they may still come.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,10 +16,11 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use super::peers::{Destinations, PeerIndex};
 use super::routes::{Routes, around};
 use super::session::Request;
-use crate::{Cause, Handout, Job, SessionId, Table, Work};
+use super::soundings::Unsounded;
+use crate::{Cause, Failure, Handout, Job, Origin, SessionId, Table, Work};
 
 /// By this age, a replica has a write or has had word that it is in reach.
-const UNDER_WAY_TIME: Duration = Duration::from_secs(5);
+pub(super) const UNDER_WAY_TIME: Duration = Duration::from_secs(5);
 /// A guess may name writes that were never made there, so no read is refused for one.
 const GUESS_TIME: Duration = Duration::from_secs(2);
 /// What other replicas get to pass on the writes of a cell whose link has ended.
@@ -43,6 +45,9 @@ pub struct Causes {
     guesses: RwLock<State>,
     /// The sessions that were handed an element with a guess, each until an uptime.
     takers: RwLock<HashMap<SessionId, Duration>>,
+    /// The queues that such elements came from, likewise.
+    guessed_queues: RwLock<BTreeMap<Position, Duration>>,
+    pub(super) unsounded: Unsounded,
     /// For each part of the ring, the uptime from which on it has none. Most reads look no further.
     ends_at_ms: Vec<AtomicU64>,
     horizon_ms: AtomicU64,
@@ -93,6 +98,8 @@ impl Default for Causes {
             of_keys: RwLock::default(),
             guesses: RwLock::default(),
             takers: RwLock::default(),
+            guessed_queues: RwLock::default(),
+            unsounded: Unsounded::default(),
             ends_at_ms: (0..1 << SECTOR_BITS).map(|_| AtomicU64::new(0)).collect(),
             horizon_ms: AtomicU64::new(0),
         }
@@ -123,6 +130,30 @@ impl Causes {
     pub fn add_handout(&self, handout: &Handout, table: &Table, now: Duration) {
         self.add_keys(&handout.writes, table, now);
         self.add_keys_for(Duration::ZERO, &handout.old_writes, table, now);
+        handout.origins.iter().for_each(|origin| self.add_origin(origin, table, now));
+    }
+
+    /// Adds what may have come before some elements. Their queue has what was written to itself, and so never waits for it.
+    pub fn add_origin(&self, origin: &Origin, table: &Table, now: Duration) {
+        let mut guess = Knowledge::default();
+        if !origin.ahead.is_empty() {
+            guess.raise(&table.tag_around(origin.queue).span(), &origin.ahead);
+            guess.set(around(origin.queue), Vector::default());
+        }
+        for part in table.other_parts_of_tag(origin.queue) {
+            guess.raise(&part.span(), &origin.of_field_cells);
+            if origin.is_of_core {
+                self.unsounded.add(part, now);
+                self.note_concern(part, now);
+            }
+        }
+        if !guess.is_empty() {
+            self.add_guess(&guess, table, now);
+            let mut queues = self.guessed_queues.write();
+            if queues.insert(origin.queue, now + CAUSE_LIFE).is_none() && queues.len().is_power_of_two() {
+                queues.retain(|_, until| now < *until);
+            }
+        }
     }
 
     /// Adds what one key has ahead of its neighbours, as after a part of a backlog.
@@ -130,13 +161,16 @@ impl Causes {
         self.add_for((&self.guesses, GUESS_TIME), writes, table, now);
     }
 
-    /// Adds the guess that came with a session's element, and has that session follow the guesses.
-    pub fn add_guess_of(&self, session: SessionId, writes: &Knowledge, table: &Table, now: Duration) {
-        if writes.is_empty() {
-            return;
+    /// Says that a session has popped from these keys, or by a program from any of their tags. It follows the guesses if that queue has made one.
+    #[inline]
+    pub fn note_taker(&self, session: SessionId, (positions, is_program): (&[Position], bool), now: Duration) {
+        let has_guessed = |at: &Position| {
+            let reach = if is_program { at.tag_range() } else { *at..=*at };
+            self.guessed_queues.read().range(reach).any(|(_, until)| now < *until)
+        };
+        if positions.iter().any(has_guessed) {
+            self.add_taker(session, now);
         }
-        self.add_guess(writes, table, now);
-        self.add_taker(session, now);
     }
 
     /// Has a session follow the guesses.
@@ -173,12 +207,14 @@ impl Causes {
             let all = state.expected.iter_mut().map(|(_, writes)| writes).chain(&mut state.kept[..1]);
             all.for_each(|writes| *writes = table.spread(writes));
         }
-        for Stretch { start, end } in writes.iter().filter_map(|(span, _)| Stretch::around(span)) {
-            for ends_at_ms in &self.ends_at_ms[sector(start)..=sector(end)] {
-                ends_at_ms.fetch_max((now + CAUSE_LIFE).as_millis() as u64, Ordering::Release);
-            }
-        }
+        writes.iter().filter_map(|(span, _)| Stretch::around(span)).for_each(|it| self.note_concern(it, now));
         Some(locked)
+    }
+
+    fn note_concern(&self, Stretch { start, end }: Stretch, now: Duration) {
+        for ends_at_ms in &self.ends_at_ms[sector(start)..=sector(end)] {
+            ends_at_ms.fetch_max((now + CAUSE_LIFE).as_millis() as u64, Ordering::Release);
+        }
     }
 
     /// Soon stops waiting for a cell's own writes, unless a replica hears that they are in reach.
@@ -199,9 +235,14 @@ impl Causes {
         ends_at_ms.any(|at_ms| now < Duration::from_millis(at_ms.load(Ordering::Acquire)))
     }
 
-    /// Those in the spans that a session follows, and that a replica with this knowledge lacks.
-    pub fn lacked_by(&self, known: &Knowledge, spans: &[Span], session: SessionId, now: Duration) -> Vec<Cause> {
-        self.sure_and_guessed(known, spans, (session, Duration::MAX), now).concat()
+    /// Whether a replica with this knowledge may lack any in the stretch that a session follows.
+    pub fn may_be_lacked_by(&self, known: &Knowledge, stretch: Stretch, session: SessionId, now: Duration) -> bool {
+        // They are kept before their part counts as sounded.
+        self.unsounded.meets(stretch, now)
+            || self
+                .sure_and_guessed(known, &[stretch.span()], (session, Duration::MAX), now)
+                .iter()
+                .any(|it| !it.is_empty())
     }
 
     fn sure_and_guessed(
@@ -276,18 +317,22 @@ impl<W: Work> Destinations<W> {
         peer: PeerIndex,
         routes: &Routes,
         now: Duration,
-    ) -> Option<Vec<Cause>> {
-        let job = &request.job;
-        let (causes, places) = (&self.census.causes, job.places());
-        let is_concerned =
-            places.iter().any(|place| causes.may_concern(place.stretch, now)) && job.work.follows_causes();
-        let Some(link) = self[peer].link.as_ref().filter(|_| is_concerned) else { return Some(Vec::new()) };
+    ) -> Result<Option<Vec<Cause>>, Failure> {
+        let (job, causes) = (&request.job, &self.census.causes);
+        let places = job.places();
+        if !places.iter().any(|place| causes.may_concern(place.stretch, now)) || !job.work.follows_causes() {
+            return Ok(Some(Vec::new()));
+        }
+        if !self.sound_parts(request, &places, routes, now)? {
+            return Ok(None);
+        }
+        let (causes, Some(link)) = (&self.census.causes, &self[peer].link) else { return Ok(Some(Vec::new())) };
         let spans = Vec::from_iter(Spans::from_iter(places.iter().map(|place| place.stretch.span())));
         let [sure, guessed] = causes.sure_and_guessed(&link.shown, &spans, (request.session, request.horizon), now);
-        Some([sure, self.sound(guessed, (request, peer), routes, now)?].concat())
+        Ok(self.sound(guessed, (request, peer), routes, now).map(|guessed| [sure, guessed].concat()))
     }
 
-    /// A replica has handed out an element by this write. What it had of those keys is a cause all over their hash tags.
+    /// A replica has handed out an element by this write. What it had all over their hash tags is a cause there.
     pub(super) fn note_handed_out(
         &mut self,
         peer: PeerIndex,
@@ -300,12 +345,21 @@ impl<W: Work> Destinations<W> {
         for position in &job.positions {
             let (shown, tag) = (&link.shown, table.tag_around(*position).span());
             // Its own later writes may not have a copy yet.
-            let over_tag = |known: Vector| vec![(tag.clone(), known.meet(&known.changed([dot])))].into();
-            let least = shown.least(&tag);
-            let ahead = shown.most(&around(*position)).lacked_by(&least);
-            census.causes.add(&over_tag(least), table, now);
-            census.causes.add_guess_of(session, &over_tag(ahead), table, now);
+            let (least, until_pop) = (shown.least(&tag), |known: &Vector| known.meet(&known.changed([dot])));
+            census.causes.add(&vec![(tag, until_pop(&least))].into(), table, now);
+            if !link.tells_origins {
+                let ahead = until_pop(&shown.most(&around(*position)).lacked_by(&least));
+                census.causes.add_origin(&Origin::unknown(*position, ahead), table, now);
+            }
         }
+        census.causes.note_taker(session, (&job.positions, job.work.further_reach().is_some()), now);
+    }
+}
+
+impl Origin {
+    /// That of elements which any of these writes may have pushed.
+    pub fn unknown(queue: Position, ahead: Vector) -> Self {
+        Self { queue, of_field_cells: ahead.clone(), ahead, is_of_core: true }
     }
 }
 
@@ -327,7 +381,7 @@ mod tests {
         (1..10_000).for_each(|number| causes.add(&write(number), &table, now));
         assert!(causes.state.read().kept[0].stretch_count() <= STRETCHES_MAX + 1);
         for number in [1, 5000, 9999] {
-            let lacked = causes.lacked_by(&Knowledge::default(), &[span(number)], 1, now);
+            let lacked = causes.state.read().lacked_by(&Knowledge::default(), &[span(number)], Duration::MAX, now);
             assert!(lacked.iter().any(|it| it.expected_ms > 0 && it.writes.covers_all(&write(number))), "{number}");
         }
     }

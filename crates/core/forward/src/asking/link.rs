@@ -72,6 +72,8 @@ pub(super) struct LinkForwarder<W> {
     pub greeting_time: Duration,
     pub leases: Leases,
     pub soundings: BTreeMap<Stretch, Sounding>,
+    /// Whether its peer says where the elements that it hands out have come from, as all do from protocol 9 on.
+    pub tells_origins: bool,
     pub pace: Pace,
     /// The keys that steerable writes are under way to, and how many.
     writes: HashMap<Position, usize, foldhash::fast::FixedState>,
@@ -148,6 +150,7 @@ impl<W: Work> LinkForwarder<W> {
             facts,
             shown,
             soundings: BTreeMap::new(),
+            tells_origins: false,
             request_bytes_max,
             health: Health::default(),
             up_at: Duration::ZERO,

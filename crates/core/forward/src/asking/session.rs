@@ -381,7 +381,14 @@ impl<W: Work> Session<W> {
                 return None;
             }
         }
-        let Some(mut causes) = peers.causes_for(&request, peer, routes, now) else { return Some(request) };
+        let mut causes = match peers.causes_for(&request, peer, routes, now) {
+            Ok(Some(causes)) => causes,
+            Ok(None) => return Some(request),
+            Err(failure) => {
+                self.fail(&request, failure);
+                return None;
+            }
+        };
         let bound_stream = request.bound_stream();
         if self.flight.unanswered_count == 0 {
             assert!(self.sides.is_empty(), "a session with nothing under way has no side");
@@ -393,9 +400,8 @@ impl<W: Work> Session<W> {
             let could_overtake = || {
                 self.sides.could_overtake(&request.job, &reach, peer)
                     || (course == Course::Led && self.sides.has_tag_elsewhere(request.job.positions[0], peer))
-                    || (!peers.is_field
-                        && peer != HERE
-                        && self.sides.of_causes(&request).any(|side| side != Some(peer)))
+                    || (self.sides.of_causes(&request).any(|side| side != Some(peer))
+                        && (peer != HERE || request.job.positions.iter().any(|at| routes.table.splits_tag_of(*at))))
             };
             let keeps_order =
                 flight.is_only_at(peer) || (is_beside && !could_overtake()) || planted::on(Bug::OvertakenRequest);

@@ -1,18 +1,24 @@
-//! Cuts a [guess](super::causes) down to the writes that were made where a request reads.
+//! Asks writers what they have where a request reads: a *sounding*.
 //!
-//! A guess spreads a key's writes over its hash tag. But a write raises the knowledge of only its own range, so in the other part of a tag
-//! that was split they never come. A request therefore first asks each writer what it has there: a *sounding*.
+//! A write raises the knowledge of only its own range, so a queue in a hash tag that was split says nothing exact of the other parts.
+//! A [guess](super::causes) may name writes that never come there, and is cut down to those that were made. And it lacks those that
+//! other homes have run there, so after a pop those parts are *unsounded* until their homes have told theirs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Dot, Knowledge, Vector, probe};
+use cellmesh_map::Stretch;
+use parking_lot::RwLock;
 
+use super::causes::{CAUSE_LIFE, UNDER_WAY_TIME};
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
+use super::place::Place;
 use super::route::{Own, Route};
 use super::routes::Routes;
 use super::session::Request;
-use crate::{Cause, Work};
+use crate::{Cause, Failure, Work};
 
 /// A link keeps the soundings of this many ranges.
 const SOUNDINGS_MAX: usize = 1024;
@@ -33,7 +39,99 @@ impl Sounding {
     }
 }
 
+/// The parts of split tags that are unsounded.
+#[derive(Debug, Default)]
+pub(super) struct Unsounded(RwLock<BTreeMap<Stretch, LastPop>>);
+
+#[derive(Clone, Copy, Debug)]
+struct LastPop {
+    at: Duration,
+    /// A number that is below those of only later questions, once the router has looked.
+    number: Option<u64>,
+}
+
+impl Unsounded {
+    pub fn add(&self, part: Stretch, now: Duration) {
+        let mut parts = self.0.write();
+        if parts.insert(part, LastPop { at: now, number: None }).is_none() {
+            parts.retain(|_, pop| now < pop.at + CAUSE_LIFE);
+        }
+    }
+
+    pub fn meets(&self, stretch: Stretch, now: Duration) -> bool {
+        let parts = self.0.read();
+        parts
+            .iter()
+            .any(|(part, pop)| part.start <= stretch.end && stretch.start <= part.end && now < pop.at + CAUSE_LIFE)
+    }
+
+    /// Those that meet the places, each with the uptime and the number of its last pop. One that has no number gets this.
+    fn at(&self, places: &[Place], number: u64, now: Duration) -> Vec<(Stretch, Duration, u64)> {
+        let mut parts = self.0.write();
+        parts.retain(|_, pop| now < pop.at + CAUSE_LIFE);
+        let met = parts.iter_mut().filter(|(part, _)| places.iter().any(|place| place.meets(**part)));
+        met.map(|(part, pop)| (*part, pop.at, *pop.number.get_or_insert(number))).collect()
+    }
+
+    /// Says that a part has been sounded since the pop with this number. A later one leaves it unsounded.
+    fn remove(&self, part: Stretch, number: u64) {
+        let mut parts = self.0.write();
+        if parts.get(&part).is_some_and(|pop| pop.number == Some(number)) {
+            parts.remove(&part);
+        }
+    }
+}
+
 impl<W: Work> Destinations<W> {
+    /// Makes causes of what the homes have written in the unsounded parts that a request reads. Returns false while it must wait for them.
+    pub(super) fn sound_parts(
+        &mut self,
+        request: &Request<W>,
+        places: &[Place],
+        routes: &Routes,
+        now: Duration,
+    ) -> Result<bool, Failure> {
+        let (number, mut is_ready) = (self.next_number(), true);
+        let may_wait = request.may_wait || now < request.made_at + self.config.wait_max / 2;
+        for (part, popped_at, pop) in self.census.causes.unsounded.at(places, number, now) {
+            // It needs no pop that came after it, or else steady pops would never let it leave.
+            let after = pop.min(request.order);
+            let (mut made, mut has_heard_all, mut is_since_pop) = (Knowledge::default(), true, true);
+            for route in routes.over(&part.span()).map(|index| &routes.list[index]) {
+                let is_home = route.own != Own::Nothing && !self.is_field;
+                let homes = Vec::from_iter(route.homes().map(|it| it.peer).chain(is_home.then_some(HERE)));
+                for &home in &homes {
+                    let is_expected = self.is_linked(home) && now < popped_at + UNDER_WAY_TIME;
+                    let known = match home {
+                        HERE => (routes.own_knowledge)(&route.stretch.span()),
+                        _ => match self.ask_writer((route, home), after, now) {
+                            Bound::Known(known) => known.clone(),
+                            Bound::Nothing | Bound::Unknown => continue,
+                            Bound::Asked if is_expected && !may_wait => return Err(Failure::Behind),
+                            Bound::Asked => {
+                                (has_heard_all, is_ready) = (false, is_ready && !may_wait);
+                                continue;
+                            }
+                        },
+                    };
+                    let sounding =
+                        self[home].link.as_ref().filter(|_| home != HERE).map(|it| &it.soundings[&route.stretch]);
+                    is_since_pop &= sounding.is_none_or(|it| it.answered > pop);
+                    for (span, all) in known.within(&part.span()).iter() {
+                        made.raise(span, &homes.iter().flat_map(|it| all.dots_of(&self[*it].name)).collect());
+                    }
+                }
+            }
+            if has_heard_all || !may_wait {
+                self.census.causes.add(&made, &routes.table, now);
+            }
+            if has_heard_all && is_since_pop {
+                self.census.causes.unsounded.remove(part, pop);
+            }
+        }
+        Ok(is_ready)
+    }
+
     /// The guesses that a request is to take to a replica, unless it must first wait for soundings.
     pub(super) fn sound(
         &mut self,
@@ -74,6 +172,11 @@ impl<W: Work> Destinations<W> {
         let Some(writer) = holders.find(|peer| dot.actor.is_of(&self[*peer].name)).filter(|it| *it != server) else {
             return Bound::Nothing;
         };
+        self.ask_writer((route, writer), order, now)
+    }
+
+    /// What a writer has of a range, by a question whose number is above this one.
+    fn ask_writer(&mut self, (route, writer): (&Route, PeerIndex), order: u64, now: Duration) -> Bound<'_> {
         if route.is_active_home(writer) {
             self.want(writer, now);
         }

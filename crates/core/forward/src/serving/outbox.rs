@@ -6,6 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use cellmesh_crdt::protocol::V9;
 use cellmesh_crdt::{Dot, Knowledge, Now, Position};
 use cellmesh_replica::{Lsn, Replica};
 
@@ -118,6 +119,7 @@ pub struct Outbox {
 struct Line {
     reported: Reported,
     unsent: VecDeque<Unsent>,
+    has_told_origins: bool,
 }
 
 struct Unsent {
@@ -198,6 +200,11 @@ impl Outbox {
             wire::end_replies(&mut message);
             wire::push(&mut message, &Item::from(now));
             let lsn = line.reported.report(&mut batch, (replica, table, reads_ahead), &mut message);
+            let origins = std::mem::take(&mut batch.handout.origins);
+            if (!origins.is_empty() || !line.has_told_origins) && replica.allows(V9) {
+                line.has_told_origins = true;
+                wire::push(&mut message, &Item::Origins(origins));
+            }
             if !batch.handout.is_empty() {
                 wire::push(&mut message, &Item::Handout(batch.handout));
             }

@@ -274,8 +274,8 @@ fn note_recalled_element(port: &Port, queues: &[Position]) {
     let (forwarder, table) = (&port.service.forwarder, port.service.executor.table.load());
     for &position in queues {
         let key = cellmesh_crdt::Border::around(position..=position);
-        let writes = vec![(table.tag_around(position).span(), forwarder.shown(&key).most(&key))];
-        forwarder.causes().add_guess(&writes.into(), &table, port.now().uptime);
+        let origin = cellmesh_forward::Origin::unknown(position, forwarder.shown(&key).most(&key));
+        forwarder.causes().add_origin(&origin, &table, port.now().uptime);
     }
 }
 

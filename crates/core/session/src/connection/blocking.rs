@@ -155,7 +155,6 @@ struct Awaited {
 
 struct Waiting {
     user: Arc<User>,
-    is_led: bool,
     keys: Vec<Awaited>,
 }
 
@@ -165,8 +164,7 @@ impl Waiting {
         let mut has_news = false;
         for Awaited { key, place, bell } in &mut self.keys {
             if let Some(is_yielded_to) = place.as_ref().map_or(Some(false), |place| place.turn(waker)) {
-                let new =
-                    || (Bell::of_key(port.service.clone(), self.user.clone(), self.is_led, key), BellState::Asked);
+                let new = || (Bell::of_key(port.service.clone(), self.user.clone(), key), BellState::Asked);
                 let (bell, before) = bell.get_or_insert_with(new);
                 has_news |= bell.watch(waker) != *before || is_yielded_to;
             }
@@ -264,7 +262,6 @@ impl Session {
             return Next::Later;
         }
         let whole = command.look(args);
-        let is_led = self.is_on_cluster_port();
         let terms =
             (blocking.is_some() && command.is_write).then(|| self.outwaiting(matches!(search, Search::WithToken(_))));
         self.task(async move |port| {
@@ -279,7 +276,7 @@ impl Session {
                 let place = takes.clone().map(|takes| Place::take(port.service.clone(), (key.clone(), takes)));
                 Awaited { key, place, bell: None }
             };
-            let mut waiting = Waiting { user, is_led, keys: keys.into_iter().map(awaited).collect() };
+            let mut waiting = Waiting { user, keys: keys.into_iter().map(awaited).collect() };
             loop {
                 port.lift_deadline();
                 let has_news = waiting.wait(&port, until).await;

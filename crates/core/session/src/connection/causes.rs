@@ -6,15 +6,17 @@ use std::time::Duration;
 use cellmesh_crdt::{Dot, Now, Position};
 use cellmesh_forward::CAUSE_LIFE;
 use cellmesh_map::Stretch;
+use cellmesh_resp::parse_integer;
 use cellmesh_types::{Command, Precedent};
 use itertools::Itertools;
 
 use super::own_writes::OwnWrites;
 use super::{ReadMode, Session};
 use crate::commands::without_token;
+use crate::forward::enqueues;
 use crate::notify::Publication;
 use crate::notify::wire::PublisherId;
-use crate::work::precedents::{NAME_BYTES_MAX, PRECEDENTS_MAX, names, pushes, saves, words};
+use crate::work::precedents::{NAME_BYTES_MAX, PRECEDENTS_MAX, may_save, names, pushes, words};
 use crate::work::{Script, Step};
 
 /// A message names at most this many keys. For the rest it names ranges, which hold up reads of keys that nobody wrote.
@@ -65,19 +67,34 @@ impl Trail {
     #[inline]
     pub fn note_names(&mut self, command: Option<&Command>, args: &[&[u8]]) {
         let args = if command.is_some() { args } else { without_token(args) };
-        let Some(command) = command.or_else(|| Command::find(args.first()?)).filter(|it| saves(it)) else { return };
-        let count = if command.name == "mset" { usize::MAX } else { 1 };
-        for key in args.iter().skip(1).step_by(2).take(count).filter(|key| key.len() <= NAME_BYTES_MAX) {
-            if self.names.len() + key.len() >= NAMES_BYTES_MAX {
-                let mut start = 0;
-                while start < NAMES_BYTES_MAX / 2 {
-                    start += 1 + usize::from(self.names[start]);
-                }
-                self.names.drain(..start);
+        let Some(name) = args.first() else { return };
+        match command.or_else(|| Command::find(name)) {
+            Some(command) if may_save(command) => {
+                command.key_uses(args).filter(|(_, it)| it.writes).for_each(|(key, _)| self.note_name(key));
             }
-            self.names.push(key.len() as u8);
-            self.names.extend_from_slice(key);
+            None if [&b"eval"[..], b"evalsha"].iter().any(|it| name.eq_ignore_ascii_case(it)) => {
+                let count = args.get(2).and_then(|text| usize::try_from(parse_integer(text)?).ok());
+                args.iter().skip(3).take(count.unwrap_or(0)).for_each(|key| self.note_name(key));
+            }
+            _ => {}
         }
+    }
+
+    #[inline]
+    fn note_name(&mut self, key: &[u8]) {
+        let is_last = || self.names.strip_suffix(key).and_then(<[u8]>::last) == Some(&(key.len() as u8));
+        if key.len() > NAME_BYTES_MAX || is_last() {
+            return;
+        }
+        if self.names.len() + key.len() >= NAMES_BYTES_MAX {
+            let mut start = 0;
+            while start < NAMES_BYTES_MAX / 2 {
+                start += 1 + usize::from(self.names[start]);
+            }
+            self.names.drain(..start);
+        }
+        self.names.push(key.len() as u8);
+        self.names.extend_from_slice(key);
     }
 
     /// The answered writes that the command's elements name, if it is a push.
@@ -86,10 +103,11 @@ impl Trail {
         if self.names.is_empty() || !pushes(command) {
             return Vec::new();
         }
-        args[2..].iter().flat_map(|element| self.named_by(element)).unique_by(|it| it.key.clone()).collect()
+        let named = args.iter().skip(2).flat_map(|element| self.named_by(element, args.get(1).copied()));
+        named.unique_by(|it| it.key.clone()).collect()
     }
 
-    fn named_by(&self, element: &[u8]) -> Vec<Precedent> {
+    fn named_by(&self, element: &[u8], queue: Option<&[u8]>) -> Vec<Precedent> {
         let word = words(if element.len() <= NAME_BYTES_MAX { element } else { b"" }).last();
         if word.is_none_or(|word| memchr::memmem::find(&self.names, word).is_none()) {
             return Vec::new();
@@ -97,7 +115,7 @@ impl Trail {
         let mut rest = &self.names[..];
         let keys =
             std::iter::from_fn(|| rest.split_off_first().and_then(|length| rest.split_off(..usize::from(*length))));
-        let named = keys.filter(|key| names(element, key)).collect_vec();
+        let named = keys.filter(|key| Some(*key) != queue && names(element, key)).collect_vec();
         let answered = named.into_iter().rev().unique().filter_map(|key| {
             let position = Position::of(key);
             let (_, dot, _) = self.keys.iter().rfind(|(at, ..)| *at == position)?;
@@ -138,7 +156,7 @@ impl Session {
             return;
         }
         let of_pushes = script.commands().flat_map(|(command, args)| self.trail.precedents_of_push(command, &args));
-        let of_programs = script.programs().flat_map(|it| &it.args).flat_map(|arg| self.trail.named_by(arg));
+        let of_programs = script.programs().flat_map(|it| &it.args).flat_map(|arg| self.trail.named_by(arg, None));
         let earlier = of_pushes.chain(of_programs).unique_by(|it| it.key.clone()).collect_vec();
         script.steps.extend(earlier.into_iter().map(|it| Step::After(it.into())));
     }
@@ -156,13 +174,20 @@ impl Session {
             causes.may_concern(key, now.uptime)
                 && self.ahead.mode != ReadMode::Local
                 && self.table.is_local(key.start)
-                && !causes.lacked_by(&replica.published().knowledge, &[key.span()], self.id, now.uptime).is_empty()
+                && causes.may_be_lacked_by(&replica.published().knowledge, key, self.id, now.uptime)
         })
     }
 
-    /// Call it when this cell's replica has handed out an element of these keys.
-    pub(super) fn note_handed_out(&self, positions: &[Position], now: Now) {
-        let writes = self.service.executor.ahead_of_tags(positions);
-        self.service.forwarder.causes().add_guess_of(self.id, &writes, &self.table, now.uptime);
+    /// Call it when this cell's replica has handed out an element of these keys, or of their tags to a program.
+    pub(super) fn note_handed_out(&self, positions: &[Position], is_program: bool, now: Now) {
+        self.service.forwarder.causes().note_taker(self.id, (positions, is_program), now.uptime);
+    }
+
+    /// Whether the command could add an element here, before another part of its split tag has run an earlier write of the pipeline.
+    /// The router keeps those in order.
+    #[inline]
+    pub(super) fn could_pass_its_job(&self, command: &Command, args: &[&[u8]]) -> bool {
+        let is_split = |at: Position| self.table.is_local(at) && self.table.splits_tag_of(at);
+        !self.is_settled() && enqueues(command) && command.keys(args).iter().any(|key| is_split(Position::of(key)))
     }
 }

@@ -128,7 +128,7 @@ impl Session {
             *lsn = self.note_unchanged(&used).max(*lsn);
             self.own_writes.may_lie_anywhere |= job.work.has_program();
         } else if job.is_write && job.work.hands_out() {
-            self.note_handed_out(&job.positions, now);
+            self.note_handed_out(&job.positions, job.work.has_program(), now);
         }
         Ok((outcome, decision))
     }

@@ -33,6 +33,8 @@ type Found = Result<Option<Ending>, Failure>;
 pub(super) struct Outwaiting {
     /// Whether its client could do nothing twice by sending its pipeline again.
     may_hang_up: bool,
+    /// Whether its client is redis-py. Celery and RQ end at `BEHIND`, which may last for as long as a ship's list takes to cross.
+    outwaits_backlogs: bool,
 }
 
 /// What a session knows of the harm that a resend of its client could do.
@@ -78,7 +80,10 @@ impl Outwaiting {
             Ok(Some(Ending::Encoded(reply, _))) => reply.starts_with(b"-") && reply[1..].starts_with(code.as_bytes()),
             Ok(_) => false,
         };
-        let has_time = port.now().uptime < began_at + CHANGE_TIME_MAX && !port.is_stopping() && !port.is_deserted();
+        let has_time = (port.now().uptime < began_at + CHANGE_TIME_MAX
+            || (self.outwaits_backlogs && has_code("BEHIND")))
+            && !port.is_stopping()
+            && !port.is_deserted();
         let ends_session = matches!(found, Err(Failure::OutOfReach | Failure::OwnOutOfReach));
         if has_time && (has_code("BEHIND") || has_code("NOTREADY")) {
             ControlFlow::Continue(())
@@ -141,6 +146,9 @@ impl Session {
     pub(super) fn outwaiting(&self, has_token: bool) -> Outwaiting {
         // A long pipeline comes in parts, and one of them may be answered before the next has come.
         let is_apart = |came_at: Duration| self.resends.unrepeatable_at.is_none_or(|at| at + PAUSE <= came_at);
-        Outwaiting { may_hang_up: !has_token && self.deadline.came_first_at(self.command_offset).is_some_and(is_apart) }
+        Outwaiting {
+            may_hang_up: !has_token && self.deadline.came_first_at(self.command_offset).is_some_and(is_apart),
+            outwaits_backlogs: !has_token && self.resends() && self.deadline.times_each_reply,
+        }
     }
 }

@@ -383,6 +383,7 @@ impl Session {
         self.note_for_resends(command, args, now);
         self.may_owe_takes |= command.map_or_else(|| may_take(args), Command::takes_into_reply);
         self.trail.note_names(command, args);
+        self.is_diverted |= command.is_some_and(|command| self.could_pass_its_job(command, args));
         let detour = self.is_on_cluster_port().then(|| self.detour(args, waker, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);

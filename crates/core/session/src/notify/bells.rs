@@ -36,9 +36,9 @@ impl Bell {
         Self::of_topic(service, Interest::new(Topic::of_bell(pattern), user, is_led))
     }
 
-    /// The same for one key.
-    pub fn of_key(service: Arc<Service>, user: Arc<User>, is_led: bool, key: &[u8]) -> Self {
-        Self::of_topic(service, Interest::new(Topic::of_key(key), user, is_led))
+    /// For one key, at this cell's replica if it has one. A cluster client's look may read that too, whichever cell leads by then.
+    pub fn of_key(service: Arc<Service>, user: Arc<User>, key: &[u8]) -> Self {
+        Self::of_topic(service, Interest::new(Topic::of_key(key), user, false))
     }
 
     fn of_topic(service: Arc<Service>, interest: Interest) -> Self {

@@ -3,8 +3,8 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Knowledge, Now, Position, Span, Vector};
-use cellmesh_forward::{Cause, is_one_key};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Vector};
+use cellmesh_forward::{Cause, Origin, is_one_key};
 use cellmesh_map::{Range, Stretch};
 use cellmesh_replica::Lsn;
 use itertools::Itertools;
@@ -35,8 +35,35 @@ impl Executor {
         Ok(Ran::value(&has_all, lsn, positions))
     }
 
+    /// What may have been written before the elements that these writes added to a queue, or before any of its elements.
+    ///
+    /// A field cell runs its clients' writes itself, so its backlog concerns only its own elements.
+    pub(super) fn origin_of(&self, queue: Position, pushes: Option<&Vector>) -> Origin {
+        let (view, part) = (self.view.load(), self.table.load().tag_around(queue).span());
+        let known = self.knowledge_shown(&part);
+        let shown = known.most(&Border::around(queue..=queue));
+        let cores = || view.map.iter().flat_map(|map| map.cells()).filter(|cell| cell.is_core());
+        let is_core = |dot: &Dot| cores().any(|cell| dot.actor.is_of(cell.name()));
+        let (of_core, of_field): (Vec<_>, Vec<_>) = pushes.unwrap_or(&shown).dots().partition(is_core);
+        let until_push = |dot: Dot| {
+            let is_same_cell =
+                |push: &&Dot| [dot.actor.name_bits(), dot.actor.other_name_bits()].contains(&push.actor.name_bits());
+            let last =
+                |push: &Dot| if push.actor == dot.actor { push.sequence.min(dot.sequence) } else { dot.sequence };
+            Some(Dot { sequence: of_field.iter().filter(is_same_cell).map(last).max()?, ..dot })
+        };
+        let (least, of_field_cells) = (known.least(&part), Vector::from_iter(shown.dots().filter_map(until_push)));
+        let mut ahead = of_field_cells.lacked_by(&least);
+        if !of_core.is_empty() {
+            // A home runs a push once it has heard that the earlier writes are to other keys, and the queue then shows no trace of them.
+            let announced = if self.is_field() { Vector::default() } else { self.ahead.goal(&part).most(&part) };
+            ahead = ahead.join(&shown.join(&announced).beyond(&least).filter(is_core).collect());
+        }
+        Origin { queue, ahead, of_field_cells, is_of_core: !of_core.is_empty() }
+    }
+
     /// The writes that these keys show, over those of their hash tags that lack them. A backlog comes key by key.
-    pub fn ahead_of_tags(&self, positions: &[Position]) -> Knowledge {
+    fn ahead_of_tags(&self, positions: &[Position]) -> Knowledge {
         let (table, mut lacked) = (self.table.load(), Knowledge::default());
         for (tag, positions) in &positions.iter().chunk_by(|at| table.tag_around(**at).span()) {
             let known = self.knowledge_shown(&tag);

@@ -1,4 +1,4 @@
-//! [Parks](cellmesh_types::parked) the elements whose precedents have gone dark with their writer, and shows them again when they have come.
+//! [Parks](cellmesh_types::parked) the elements whose precedents are out of reach, and shows them again when they have come.
 //!
 //! A pop that meets an element whose precedents are not [here](Whereabouts) fails without a change. Its cell then fetches them, or parks
 //! the element in a write of its own, and tries the command again. So a writer that goes dark after the pop takes no job with it.
@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Now, Position, Vector, probe};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Key, Now, Position, RING, Vector, probe};
 use cellmesh_forward::succession_at;
+use cellmesh_mesh::Contact;
 use cellmesh_replica::{Access, Note, Refusal};
 use cellmesh_types::parked;
 use parking_lot::Mutex;
@@ -30,22 +31,33 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAGES_PER_TURN: usize = 4;
 /// A pop that waits for a fetch has those for this many elements at each end go with it.
 const FETCHED_AHEAD: usize = 16;
-/// By then, word has come of a linked cell's write, or all know that the cell is dark.
+/// For how long pops wait for word of a linked cell's write.
 const NEWS_TIME: Duration = Duration::from_secs(10);
 const RUMORS_MAX: usize = 4096;
 
 /// A key, and a write to it.
 type Write = (Blob, Dot);
 
+/// A write of which news is awaited.
+#[derive(Clone)]
+struct Rumor {
+    write: Write,
+    since: Duration,
+    /// The last write of its run that is known to have been made by then.
+    last: u64,
+}
+
 /// Where a precedent is.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Whereabouts {
     /// Reads of this cell show it, or it is none of this cell's keys.
     Here,
     /// A cell in reach has it.
     InReach,
-    /// None is known to, but its writer is said to be linked.
+    /// None is known to, though its writer's word on that range is current, or its writer has lost a disk.
     Unannounced,
+    /// None is known to. Its writer is said to be linked, but perhaps by links that do not carry that range.
+    Unheard,
     /// It may come when its writer is back.
     Stranded,
     /// It never will.
@@ -56,8 +68,8 @@ pub(super) enum Whereabouts {
 pub(crate) struct Parking {
     /// The watched lists, each with how many of its parked elements the present round has passed.
     lists: Mutex<BTreeMap<Blob, usize>>,
-    /// For each run, the first of its writes that has been [unannounced](Whereabouts::Unannounced) since this uptime.
-    rumors: Mutex<BTreeMap<Actor, (Write, Duration)>>,
+    /// The first of each run with these whereabouts.
+    rumors: Mutex<BTreeMap<(Actor, Whereabouts), Rumor>>,
     /// By client: when its script came, its digest, and the precedent that it waits for.
     stalls: Mutex<BTreeMap<u64, (Duration, u64, Write)>>,
     stalls_end_at_ms: AtomicU64,
@@ -110,7 +122,8 @@ impl Executor {
             return Whereabouts::InReach;
         }
         let view = self.view.load();
-        let mut cells = view.map.iter().flat_map(|map| map.cells()).filter(|cell| !cell.is_retired());
+        let Some(map) = &view.map else { return Whereabouts::Unheard };
+        let mut cells = map.cells().filter(|cell| !cell.is_retired());
         let Some(writer) = cells.find(|cell| dot.actor.is_of(cell.name())) else { return Whereabouts::Lost };
         let (name, has_lost_a_disk) =
             (writer.name(), view.lost_disks.iter().any(|(disk, _)| disk.cell == *writer.name()));
@@ -121,20 +134,42 @@ impl Executor {
                 true => view.attached && (writer.is_core() || has_lost_a_disk),
                 false => self.host.fleet().is_linked(name),
             };
-        if is_linked { Whereabouts::Unannounced } else { Whereabouts::Stranded }
+        let range = map.range_at(Position::of(key));
+        if !is_linked || view.is_paused_with(name, range) {
+            return Whereabouts::Stranded;
+        }
+        let syncs_with =
+            |cell: &CellId| *cell == self.cell || (view.linked.contains(cell) && !view.is_paused_with(cell, range));
+        // Every link between core cells may carry every range.
+        let is_heard = syncs_with(name) || (writer.is_core() && range.active_homes().any(syncs_with));
+        let is_held_back = |it: &Contact| it.lacks_a_home || it.is_put_off || it.is_at_quota();
+        let may_be_gone =
+            has_lost_a_disk && !view.is_at_quota && !self.host.fleet().cells.get(name).is_some_and(is_held_back);
+        match may_be_gone || (is_heard && self.ahead.is_complete(&span)) {
+            true => Whereabouts::Unannounced,
+            false => Whereabouts::Unheard,
+        }
+    }
+
+    /// The same for a pop, which waits for news only for a while.
+    pub(super) fn verdict_on(&self, write: &Write, now: Now) -> Whereabouts {
+        match self.whereabouts(&write.0, write.1) {
+            it @ Whereabouts::Unannounced if !self.expects_news(write, it, now) => Whereabouts::Lost,
+            it @ Whereabouts::Unheard if !self.expects_news(write, it, now) => Whereabouts::Stranded,
+            other => other,
+        }
     }
 
     fn is_stranded(&self, key: &[u8], dot: Dot) -> bool {
-        self.whereabouts(key, dot) == Whereabouts::Stranded
+        matches!(self.whereabouts(key, dot), Whereabouts::Stranded | Whereabouts::Unheard)
     }
 
     /// Whether a pop must wait for this precedent, which is then being fetched.
     pub(super) fn awaits_precedent(&self, write @ (key, dot): &(Blob, Dot), reader: u64, now: Now) -> bool {
-        let may_come = match self.whereabouts(key, *dot) {
-            Whereabouts::InReach => true,
-            Whereabouts::Unannounced => self.expects_news(write, now),
-            _ => false,
-        };
+        let may_come = matches!(
+            self.verdict_on(write, now),
+            Whereabouts::InReach | Whereabouts::Unannounced | Whereabouts::Unheard
+        );
         may_come && !self.poll_cover(key, &write_at(key, *dot), reader, Waker::noop(), now)
     }
 
@@ -157,20 +192,27 @@ impl Executor {
         stalls.insert(caller.writer, (now.uptime.saturating_sub(caller.waited), script.digest(), write));
     }
 
-    /// Whether an unannounced write is still waited for. A run that has lost one holds up pops only once.
-    fn expects_news(&self, write: &(Blob, Dot), now: Now) -> bool {
-        let first = self.parking.rumors.lock().get(&write.1.actor).cloned();
-        match first.filter(|((key, dot), _)| self.whereabouts(key, *dot) == Whereabouts::Unannounced) {
-            Some((_, since)) => now.uptime < since + NEWS_TIME,
-            None => {
-                let mut rumors = self.parking.rumors.lock();
-                if rumors.len() == RUMORS_MAX {
-                    rumors.clear();
-                }
-                rumors.insert(write.1.actor, (write.clone(), now.uptime));
-                true
-            }
+    /// Whether news of a write is still waited for. The writes of one run share their wait.
+    fn expects_news(&self, write @ (_, dot): &Write, whereabouts: Whereabouts, now: Now) -> bool {
+        let (mut rumors, is_unheard) = (self.parking.rumors.lock(), whereabouts == Whereabouts::Unheard);
+        // The time in which its writer was not heard does not count toward a loss.
+        is_unheard.then(|| rumors.remove(&(dot.actor, Whereabouts::Unannounced)));
+        let first = rumors.get(&(dot.actor, whereabouts)).cloned();
+        drop(rumors);
+        // To park an element too soon loses nothing.
+        let is_shared = |Rumor { write: (key, first), last, .. }: &Rumor| {
+            self.whereabouts(key, *first) == whereabouts && (is_unheard || dot.sequence <= *last)
+        };
+        if let Some(first) = first.filter(is_shared) {
+            return now.uptime < first.since + NEWS_TIME;
         }
+        let last = self.knowledge_shown(&RING).iter().map(|(_, it)| it.get(dot.actor)).fold(dot.sequence, u64::max);
+        let mut rumors = self.parking.rumors.lock();
+        if rumors.len() == RUMORS_MAX {
+            rumors.clear();
+        }
+        rumors.insert((dot.actor, whereabouts), Rumor { write: write.clone(), since: now.uptime, last });
+        true
     }
 
     /// Starts to fetch the precedents of the elements that are popped next, so that a backlog costs no round trip for each.
@@ -194,7 +236,7 @@ impl Executor {
             let units = Vec::from_iter(elements.into_iter().filter(is_stranded).map(|(unit, _)| unit));
             if !units.is_empty() {
                 probe!("session: elements are parked");
-                self.parking.rumors.lock().retain(|_, ((key, dot), _)| !self.is_stranded(key, *dot));
+                self.parking.rumors.lock().retain(|(_, its), it| self.whereabouts(&it.write.0, it.write.1) == *its);
                 self.watch_list(list)?;
                 for page in units.chunks(PAGE) {
                     self.at_list(list, Access::Write, now, |key| parked::park(key, page))?;

@@ -31,10 +31,16 @@ const CANDIDATES_MAX: usize = 64;
 /// The precedents of an older element have come, or have been announced, or are out of reach. It allows for clocks that differ.
 const YOUTH_MS: u64 = 8000;
 
-/// Whether the command's keys can be precedents.
+/// Whether the keys that the command writes can be precedents of the elements that name them.
+#[inline]
+pub(crate) fn may_save(command: &Command) -> bool {
+    command.is_write && !command.only_removes
+}
+
+/// Whether they can be also of one that names none. A list or a stream beside a queue is mostly a log.
 #[inline]
 pub(crate) fn saves(command: &Command) -> bool {
-    command.is_write && !command.only_removes && !matches!(command.group(), "list" | "stream")
+    may_save(command) && !matches!(command.group(), "list" | "stream")
 }
 
 /// Whether its arguments after the key become elements.
@@ -109,6 +115,8 @@ struct Try {
     /// The lists whose parked elements this cell has yet to judge.
     unwatched: Vec<Blob>,
     handout: Handout,
+    /// By their queues, the writes that made the elements which it hands out.
+    given: Vec<(Position, Vector)>,
     /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
     removed: Vec<Removed>,
     taken: Vec<(Position, Removed)>,
@@ -134,7 +142,9 @@ impl Precedents {
     /// Adds a write that an element may name.
     pub fn offer(&self, precedent: Precedent) {
         if precedent.key.len() <= NAME_BYTES_MAX {
-            self.change(|state| state.this_try.unindexed.push(precedent));
+            self.change(|State { this_try: Try { unindexed, .. }, .. }| {
+                unindexed.extend((unindexed.last() != Some(&precedent)).then_some(precedent));
+            });
         }
     }
 
@@ -161,9 +171,10 @@ impl Precedents {
         }
         if pushes(command) {
             self.change(|state| state.this_try.last = None);
-        } else if saves(command) && key.len() <= NAME_BYTES_MAX {
+        }
+        if may_save(command) && key.len() <= NAME_BYTES_MAX {
             let key = Blob::new(key);
-            self.change(|state| state.this_try.last = Some(key.clone()));
+            saves(command).then(|| self.change(|state| state.this_try.last = Some(key.clone())));
             self.offer(Precedent { key, dot: None });
         }
     }
@@ -261,7 +272,7 @@ impl Precedents {
             unless_busy(executor.take_up_parked(&list, now).map(|()| true))?;
             self.change(|state| state.attended.insert(list));
         }
-        let lacked = lacked.into_iter().map(|write| (executor.whereabouts(&write.0, write.1), write)).collect_vec();
+        let lacked = lacked.into_iter().map(|write| (executor.verdict_on(&write, now), write)).collect_vec();
         let has_any = |whereabouts| lacked.iter().any(|(its, _)| *its == whereabouts);
         let mut has_parked = false;
         for list in &popped {
@@ -299,14 +310,26 @@ impl Precedents {
 
     /// Ends a try, and gives what its client's cell must learn with the reply.
     #[inline]
-    pub fn end_try(&self) -> Option<Box<Handout>> {
+    pub fn end_try(&self, executor: &Executor) -> Option<Box<Handout>> {
         self.has_given.set(false);
-        let Try { handout, .. } = std::mem::take(&mut self.state.borrow_mut().as_mut()?.this_try);
+        let Try { mut handout, given, .. } = std::mem::take(&mut self.state.borrow_mut().as_mut()?.this_try);
+        handout.origins.extend(given.iter().map(|(queue, pushes)| executor.origin_of(*queue, Some(pushes))));
         (!handout.is_empty()).then(|| handout.into())
     }
 }
 
 impl Executor {
+    /// A write of this run to several ranges never comes to one in which it changed nothing. The last that did then stands in.
+    fn as_made(&self, precedent @ Precedent { key, dot }: &Precedent) -> Option<Precedent> {
+        let at = Position::of(key);
+        let Some(dot) = dot.filter(|dot| dot.actor == self.replica.actor() && self.view.load().serves(at)) else {
+            return Some(precedent.clone());
+        };
+        let span = Border::around_key(at, key);
+        let sequence = self.replica.latest(&span).0.least(&span).get(dot.actor).min(dot.sequence);
+        (sequence > 0).then(|| Precedent { key: key.clone(), dot: Some(Dot { sequence, ..dot }) })
+    }
+
     /// What becomes of work that lacks a write. A field cell takes a busy write to wait for its disk, and so would never refuse it.
     pub(super) fn wait_for_link(&self, waited: Duration) -> Stop {
         match self.is_field() && waited >= self.config.forward.leader_wait() {
@@ -338,7 +361,7 @@ impl Judge<'_> {
 }
 
 impl Precedence for Judge<'_> {
-    fn of_push(&self, element: &[u8]) -> Vec<Precedent> {
+    fn of_push(&self, queue: &[u8], element: &[u8]) -> Vec<Precedent> {
         let mut state = self.0.state.borrow_mut();
         let Some(Try { by_word, unindexed, last, promised, .. }) = state.as_mut().map(|it| &mut it.this_try) else {
             return Vec::new();
@@ -350,8 +373,8 @@ impl Precedence for Judge<'_> {
         let words = words(if element.len() <= NAME_BYTES_MAX { element } else { b"" });
         let sharing = words.map(|word| by_word.get(&Blob::new(word)).map_or(&[][..], Vec::as_slice));
         let candidates = sharing.min_by_key(|it| it.len()).unwrap_or_default().iter().rev().take(CANDIDATES_MAX);
-        let named = candidates.filter(|it| names(element, &it.key)).unique_by(|it| &it.key);
-        let mut chosen = named.take(PRECEDENTS_MAX).cloned().collect_vec();
+        let named = candidates.filter(|it| *it.key != *queue && names(element, &it.key)).unique_by(|it| &it.key);
+        let mut chosen = named.take(PRECEDENTS_MAX).filter_map(|it| self.1.as_made(it)).collect_vec();
         if chosen.is_empty() {
             chosen.extend(last.clone().map(|key| Precedent { key, dot: None }));
         }
@@ -412,6 +435,21 @@ impl Precedence for Judge<'_> {
                 }
             });
         }
+    }
+
+    fn note_given(&self, key: &[u8], unit: &Unit) {
+        let queue = Position::of(key);
+        self.0.change(|State { this_try: Try { given, .. }, .. }| {
+            if given.last().is_none_or(|(last, _)| *last != queue) {
+                given.push((queue, Vector::default()));
+            }
+            let (_, pushes) = given.last_mut().expect("the queue has an entry");
+            for version in unit.parts.iter().flat_map(|part| part.versions.iter()) {
+                if !pushes.has(version.dot) {
+                    *pushes = pushes.with(version.dot);
+                }
+            }
+        });
     }
 
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool {

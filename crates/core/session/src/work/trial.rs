@@ -262,7 +262,7 @@ impl Executor {
                 trial.precedents.take_awaited().into_iter().for_each(|it| self.note_stall(script, caller, it, now));
                 return Err(stop);
             }
-            let (handout, failure) = (trial.precedents.end_try(), trial.failure.take().filter(|_| !is_unknown));
+            let (handout, failure) = (trial.precedents.end_try(self), trial.failure.take().filter(|_| !is_unknown));
             let stop = match (result, failure, &trial.undeclared[locked_count..]) {
                 (Ok(ran), ..) => {
                     self.warn_of_mixed_tags(script, &trial, &ran);

@@ -13,14 +13,14 @@ use crate::world::{CORES, FIELD, World, core_besides};
 const MOMENT: Duration = Duration::from_millis(50);
 
 /// The homes of a key, its leader first.
-fn homes_in_order(world: &World, key: &str) -> [&'static str; 2] {
+pub fn homes_in_order(world: &World, key: &str) -> [&'static str; 2] {
     let (mut homes, leader) = (world.homes(key), succession_at(&world.map, Position::of(key.as_bytes()))[0]);
     homes.sort_by_key(|home| *home != leader.as_str());
     homes
 }
 
 /// Sends a read on a new connection, and only then lets these replicas exchange their writes.
-fn read_before_sync(world: &mut World, (cell, read): (&str, &str), replicas: &[&str]) -> String {
+pub fn read_before_sync(world: &mut World, (cell, read): (&str, &str), replicas: &[&str]) -> String {
     let reader = world.connect(cell);
     world.send(reader, read);
     world.pass(MOMENT * 10);
@@ -155,7 +155,7 @@ fn the_job_of_a_popped_id_is_fetched_from_a_backlog() {
 }
 
 /// What a new connection has got a moment after it sent a read.
-fn read_at_once(world: &mut World, cell: &str, read: &str) -> String {
+pub fn read_at_once(world: &mut World, cell: &str, read: &str) -> String {
     let reader = world.connect(cell);
     world.send(reader, read);
     world.pass(MOMENT * 2);
@@ -343,6 +343,7 @@ fn a_job_with_no_tag_is_found_however_it_was_saved_and_wherever_it_is_popped() {
     let producers = [
         "HSET JOB state queued; SET other x; RPUSH queue ID",
         "MESH ONCE a HSET JOB state queued; MESH ONCE b RPUSH queue ID",
+        r#"EVAL "return redis.call('hset', KEYS[1], 'state', 'queued')" 1 JOB; RPUSH queue ID"#,
         r#"HSET JOB state queued; EVAL "return redis.call('rpush', KEYS[1], ARGV[1])" 1 queue ID"#,
     ];
     for ((producer, from), to) in producers.into_iter().cartesian_product(CORES).cartesian_product(CORES) {
@@ -358,6 +359,55 @@ fn a_job_with_no_tag_is_found_however_it_was_saved_and_wherever_it_is_popped() {
         let read = read_before_sync(&mut world, (to, &format!("HGET {job} state")), &replicas);
         assert_eq!(read, "queued", "from {from} to {to} after {producer}");
     }
+}
+
+#[test]
+fn a_job_is_found_whatever_its_type_and_wherever_its_command_names_it() {
+    let producers = [
+        "MSETEX 1 JOB x EX 600",
+        "MSETNX {JOB}other x JOB x",
+        "JSON.MSET {JOB}other $ 1 JOB $ 1",
+        "SETNX {JOB}draft x; RENAME {JOB}draft JOB",
+        "SET {JOB}model x; COPY {JOB}model JOB",
+        "RPUSH JOB step",
+        "XADD JOB 1-1 step one",
+        "XGROUP CREATE JOB workers 0 MKSTREAM",
+        "SADD {JOB}new x; SMOVE {JOB}new JOB x",
+        "SADD {JOB}new x; SUNIONSTORE JOB {JOB}new",
+        "RPUSH {JOB}new x; LMOVE {JOB}new JOB LEFT LEFT",
+    ];
+    for (producer, to) in producers.into_iter().cartesian_product(CORES) {
+        let mut world = World::new();
+        let [leader, _] = homes_in_order(&world, "queue");
+        let id = world.key_where(|id| !world.homes(&format!("job:{id}")).contains(&leader));
+        let (job, client) = (format!("job:{id}"), world.connect(leader));
+        for command in format!("{}; RPUSH queue {id}", producer.replace("JOB", &job)).split(';') {
+            assert!(!world.run(client, command).starts_with('-'), "{command}");
+        }
+        assert_eq!(world.run_at(to, "LPOP queue"), id);
+        let replicas = world.homes(&job);
+        assert_eq!(read_before_sync(&mut world, (to, &format!("EXISTS {job}")), &replicas), "1", "{producer} to {to}");
+    }
+}
+
+/// As when it reaches the core through a neighbour that does not carry that range.
+#[test]
+fn an_id_stays_parked_while_nothing_is_heard_of_its_linked_ships_job() {
+    let mut world = World::new();
+    let homes @ [leader, _] = homes_in_order(&world, "{own}");
+    world.run_at(FIELD, "MULTI; HSET {own}job:17 state queued; RPUSH {own}queue 17; EXEC");
+    let (queue, replica) = (Position::of(b"{own}queue"), &world[FIELD].replica);
+    let record = replica.history(replica.published().history.end - 1, 1).unwrap().remove(0);
+    for home in homes {
+        world[home].replica.accept(&record.frame(Border::around(queue..=queue)), Source(1), world.clock(home)).unwrap();
+        world[home].replica.settle().unwrap();
+        world.link_only_through_neighbor(home, FIELD);
+    }
+    let replies = (0..8).map(|_| (world.run_at(leader, "LPOP {own}queue"), world.pass(MOMENT * 40)).0);
+    assert_eq!(replies.dedup().collect_vec(), ["-BEHIND", "nil"]);
+    world.replicate(FIELD, leader);
+    world.pass(MOMENT * 20);
+    assert_eq!(world.run_at(leader, "LPOP {own}queue; HGET {own}job:17 state"), "17; queued");
 }
 
 /// The ship has gone dark again, and the core has only the queue of what it ran.

@@ -52,6 +52,26 @@ fn a_leader_that_is_cut_off_stops_before_the_next_begins_and_answers_again_once_
 }
 
 #[test]
+fn a_reader_that_waits_at_an_earlier_leader_wakes_once_that_has_merged_the_entry() {
+    let mut world = World::meshed(3);
+    let first = leader_among(&mut world, &CORES, "log");
+    world.crash(first);
+    world.pass(SECOND * 10);
+    let next = leader_among(&mut world, &others(first), "log");
+    let reader = world.connect_to_cluster_port(next);
+    world.send(reader, "XREAD BLOCK 0 STREAMS log $");
+    world.pass(SECOND);
+    world.start_meshed(first);
+    world.pass(SECOND * 30);
+    assert_eq!(leader_among(&mut world, &CORES, "log"), first);
+    world.hold(next, cellmesh_sim::TaskKind::Receive, true);
+    assert_eq!(run_at_cluster_port(&mut world, first, "XADD log 1-1 a b"), "1-1");
+    world.pass(SECOND / 2);
+    world.hold(next, cellmesh_sim::TaskKind::Receive, false);
+    assert!(world.receive(reader, 1).contains("1-1"));
+}
+
+#[test]
 fn time_spent_paused_does_not_make_a_leader_dark() {
     let mut world = World::meshed(3);
     let leader = leader_among(&mut world, &CORES, "k");

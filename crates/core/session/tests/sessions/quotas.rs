@@ -43,6 +43,27 @@ fn assert_reads_everywhere(world: &mut World, value: &str, case: &str) {
     }
 }
 
+/// The core has a queue, and the ship is at its quota before the job has crossed.
+#[test]
+fn an_id_is_parked_while_its_ships_quota_keeps_the_job_back() {
+    let mut world = World::meshed(2);
+    set_quota(&mut world, Some(QUOTA));
+    world.return_with("MULTI; HSET {own}job:17 state queued; RPUSH {own}queue 17; EXEC");
+    let [leader, _] = crate::causes::homes_in_order(&world, "{own}");
+    assert_eq!(world.run_at(leader, "MESH READS STRICT; LLEN {own}queue"), "OK; 1");
+    use_up_quota(&mut world);
+    world.pass_behind_backlog(Duration::from_secs(20));
+    world.tell_fleets();
+    for _ in 0..8 {
+        assert_ne!(world.run_at(leader, "LPOP {own}queue"), "17", "the job of a popped id is missing");
+        world.pass_behind_backlog(Duration::from_secs(3));
+    }
+    assert_eq!(world.run_at(leader, "RPUSH {own}queue 18; LPOP {own}queue; LPOP {own}queue"), "1; 18; nil");
+    set_quota(&mut world, None);
+    world.pass_behind_backlog(Duration::from_secs(20));
+    assert_eq!(world.run_at(leader, "LPOP {own}queue; HGET {own}job:17 state"), "17; queued");
+}
+
 #[test]
 fn reads_of_a_paused_range_wait_for_nothing_and_are_fresh_once_the_quota_is_lifted() {
     let cases: [(_, fn(&mut World)); 6] = [

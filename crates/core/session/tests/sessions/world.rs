@@ -206,6 +206,15 @@ impl World {
         }
     }
 
+    /// Tells a core cell that a field cell is linked, though not to itself.
+    pub fn link_only_through_neighbor(&mut self, name: &'static str, ship: &str) {
+        let (cell, mut view) = (self.number(name), View::clone(self[name].view()));
+        view.linked.remove(&ship.into());
+        self.tell_view(name, view);
+        let fleet = &self.sim.cells[cell].process.as_ref().unwrap().surroundings.fleet;
+        Arc::make_mut(&mut fleet.lock()).cells.entry(ship.into()).or_default().is_linked = true;
+    }
+
     /// Delays the answers to what a peer has forwarded to a cell.
     pub fn hold_answers(&mut self, name: &str, peer: &str, time: Duration) {
         let lanes = [SimLane::Forward, SimLane::FirstStream];

@@ -41,7 +41,9 @@ pub(super) fn pop(entry: &mut Entry, args: Args) -> Outcome {
     let count = arguments::optional(args)?.map(|text| arguments::count(text, 0, Failure::NOT_POSITIVE)).transpose()?;
     let mut drawn = draw(entry, Kind::Set, count.unwrap_or(1) as i64)?;
     for member in &drawn {
-        entry.remove_unit(&Kind::Set.unit_name(member));
+        let unit = Kind::Set.unit_name(member);
+        crate::precedents::note_given(entry, &unit);
+        entry.remove_unit(&unit);
     }
     Ok(if count.is_some() { Reply::Set(members::replies(drawn)) } else { drawn.pop().into() })
 }

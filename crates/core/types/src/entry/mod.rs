@@ -206,7 +206,10 @@ impl<'a> Entry<'a> {
         let was_there = self.read(name, |unit, closings| {
             value::is_visible(unit, closings).then(|| {
                 precedence.inspect(|it| it.note_removal(Some(unit)));
-                precedence.zip(popped).inspect(|(it, popped)| it.note_pop(*popped, unit, closings));
+                if let Some((precedence, popped)) = precedence.zip(popped) {
+                    precedence.note_pop(popped, unit, closings);
+                    precedence.note_given(popped.key, unit);
+                }
             })
         });
         let was_there = was_there.is_some();

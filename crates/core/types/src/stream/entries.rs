@@ -177,7 +177,12 @@ pub(crate) fn reply_for(entry: &mut Entry, id: Id) -> Option<Reply> {
     entry.unit(&entry_name(id)).and_then(reply).inspect(|reply| take_room_for(entry, reply))
 }
 
-/// The same for the entries with these ranks.
+/// Tells the cell that a consumer is given the entry.
+pub(crate) fn note_given(entry: &mut Entry, id: Id) {
+    crate::precedents::note_given(entry, &entry_name(id));
+}
+
+/// The ids and fields of the entries with these ranks.
 pub(crate) fn replies(entry: &mut Entry, ranks: Range<usize>) -> Vec<Reply> {
     const STEP_BYTES: usize = 1 << 20;
     let mut replies = Vec::new();

@@ -201,6 +201,13 @@ impl<W: Work> Router<W> {
                     self.peers.census.causes.add_handout(&handout, &self.routes.table, now.uptime);
                     Ok(())
                 }
+                Item::Origins(origins) => {
+                    link.tells_origins = true;
+                    origins
+                        .iter()
+                        .for_each(|it| self.peers.census.causes.add_origin(it, &self.routes.table, now.uptime));
+                    Ok(())
+                }
                 Item::Report(report) => {
                     self.handle_report(peer, Report::Pieces(report));
                     Ok(())

@@ -53,6 +53,7 @@ impl<'a> Terms<'a> {
         let delivery_count = self.delivery_count.unwrap_or(count.saturating_add((!self.gives_only_ids).into()));
         let holder = Holder { consumer: self.consumer.into(), delivered_ms: self.delivered_ms, delivery_count };
         group.hand_over(entry, id, &Delivery { ticket, holder });
+        entries::note_given(entry, id);
         Claimed::Given(if self.gives_only_ids { id.into() } else { entries::reply_for(entry, id).into() })
     }
 }

@@ -150,6 +150,7 @@ fn give_new(entry: &mut Entry, group: &mut Group, consumer: &[u8], request: &Req
     let mut replies = Vec::new();
     for listed in group.take(entry, request.count) {
         replies.extend(entries::reply_for(entry, listed.id));
+        entries::note_given(entry, listed.id);
         if !request.is_acknowledged {
             group.deliver(entry, listed.id, &Delivery { ticket: listed.ticket, holder: holder.clone() });
         }
@@ -166,6 +167,7 @@ fn give_again(entry: &mut Entry, group: &mut Group, consumer: &[u8], after: Id, 
         delivery.holder.delivered_ms = entry.clock_ms();
         delivery.holder.delivery_count = delivery.holder.delivery_count.saturating_add(1);
         group.hand_over(entry, id, &delivery);
+        entries::note_given(entry, id);
         reply
     };
     ids.into_iter().flatten().map(give).collect()

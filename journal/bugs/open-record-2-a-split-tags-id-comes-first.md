@@ -1,0 +1,13 @@
+# open/record 2: in a split tag, ids come before their jobs
+
+**Found by** a model, as tester of 0.8.0.
+
+**How it showed.** Once the balancer had split a busy tag, up to a third of the ids of sorted sets and streams had no job, and up to 14% of a list's that shared a pipeline with it.
+
+**Cause.** A pop's causes covered only the queue's range, whose knowledge says nothing of the other parts. And a push ran at its own cell while the write before it was still on its way to another part.
+
+**Fix.** After a pop, the next read of another part [asks its homes what they have written](../origins-of-elements.md), and waits for that. A field cell's element spreads its guess over all parts. A push in a split tag goes through the router while its connection has unanswered requests, and waits there for the tag's writes at other replicas.
+
+**Tests.** The last three in `sessions/split_tags.rs`.
+
+**Cost.** Only in split tags. A read after a pop takes a round trip to the part's homes, and gets `BEHIND` while a linked one does not answer. A pipeline that alternates between a forwarded part and pushes to a held one takes a round trip for each pair.
