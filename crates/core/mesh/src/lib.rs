@@ -47,6 +47,7 @@ mod spread;
 mod stock;
 mod view;
 mod warrants;
+mod wide_moves;
 mod wire;
 
 pub use clock::TimeSource;

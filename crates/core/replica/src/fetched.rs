@@ -60,6 +60,16 @@ impl Replica {
         self.pressing.lock().clone()
     }
 
+    /// Sets what [`Self::lagging`] gives.
+    pub fn set_lagging(&self, spans: Spans) {
+        *self.lagging.lock() = spans;
+    }
+
+    /// Where this home lacks writes that have been in reach for 10 s.
+    pub fn lagging(&self) -> Spans {
+        self.lagging.lock().clone()
+    }
+
     /// Sets what [`Self::merge_fetched`] calls. Only reading ahead has the keys.
     pub fn merge_fetched_by(&self, merge: impl Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync + 'static) {
         assert!(self.health.fetched_merger.set(Box::new(merge)).is_ok(), "one overlay has a replica's fetched keys");

@@ -116,6 +116,7 @@ pub(crate) struct Speaker {
     report_at: Duration,
     /// Where this cell or a peer lacks writes that are nearly due, and when that is next worked out.
     pressing: Spans,
+    lagging: Spans,
     pressing_at: Duration,
 }
 
@@ -267,6 +268,10 @@ impl Speaker {
         let mut new = self.reach.update(neighbors, &ahead.overlay.replica, now);
         self.reach.forget_spent(&ahead.lists.read(), now);
         ahead.overlay.note_backlog(!self.reach.in_reach.is_empty());
+        // A new home must know this by the time that it has heard.
+        if !ahead.overlay.replica.unheard().is_empty() {
+            self.find_lagging(&ahead.overlay.replica, neighbors, now);
+        }
         let mut watch = ahead.watch.write();
         new.unexamined = without(&watch.unexamined, &examined);
         new.new_links = watch.new_links.iter().copied().filter(|id| !self.channels.contains_key(id)).collect();
@@ -325,6 +330,13 @@ impl Speaker {
         }
     }
 
+    fn find_lagging(&mut self, replica: &Replica, neighbors: &[Neighbor], now: Duration) {
+        let is_home = neighbors.iter().any(|to| to.link.is_in_core());
+        let due_by = now + self.reach.config.due().saturating_sub(self.reach.config.patience());
+        self.lagging = if is_home { self.reach.lacked_and_due(&self.known, due_by) } else { Spans::new() };
+        replica.set_lagging(self.lagging.clone());
+    }
+
     /// Returns whether the mesh must hear of it.
     fn find_pressing(&mut self, replica: &Replica, neighbors: &[Neighbor], now: Duration) -> bool {
         if now < self.pressing_at {
@@ -343,6 +355,7 @@ impl Speaker {
         if has_changed {
             replica.set_pressing(self.pressing.clone());
         }
+        self.find_lagging(replica, neighbors, now);
         has_changed && neighbors.iter().any(|to| to.link.is_uplink())
     }
 
@@ -409,7 +422,11 @@ impl Speaker {
         let next = if self.own.is_cut_up() { self.tick_at } else { step.rest_until.max(now) };
         let due_at = if self.has_news || self.has_heard {
             next
-        } else if (!is_linked || has_said_all()) && reach.is_idle() && self.pressing.is_empty() {
+        } else if (!is_linked || has_said_all())
+            && reach.is_idle()
+            && self.pressing.is_empty()
+            && self.lagging.is_empty()
+        {
             return (step.on_history, step.again) = (is_linked, reach.next_missed_ping(now));
         } else {
             self.tick_at

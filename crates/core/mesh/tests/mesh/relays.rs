@@ -174,6 +174,35 @@ fn ships_stay_with_their_one_home_however_busy_the_homes_are() {
 }
 
 #[test]
+fn a_wide_slots_move_ends_once_its_homes_keep_up_or_a_minute_later() {
+    for (late_seconds, ends_within) in [(0, 0..10), (30, 30..40), (200, 60..90)] {
+        let mut world = World::new(6, 5, &[field("ship", &["{east}"])]);
+        world.all().for_each(|cell| world.hold(cell, TaskKind::Ahead, false));
+        world.run_for(A_WHILE);
+        world.propose("c0", Change::Balance(false)).unwrap();
+        let homes = world.homes(KEY);
+        let new = (0..6).map(|number| format!("c{number}")).find(|name| !homes.contains(name)).unwrap();
+        let parent = world.partners("ship", KEY)[0].to_owned();
+        let until = world.now + A_WHILE + Duration::from_secs(late_seconds);
+        let (ship, home) = (world.index("ship"), world.index(&parent));
+        world.hold_back(ship, home, &[SimLane::SyncBulk], until);
+        assert!(world.write("ship", KEY));
+        world.run_for(A_WHILE);
+        let (position, from) = (Position::of(KEY.as_bytes()), homes.iter().rfind(|home| **home != parent).unwrap());
+        let slot = world.map.slot_at(position).id;
+        world.begin_order("c0", Change::Move { slot, from: from.as_str().into(), to: new.as_str().into() });
+        let began = world.now;
+        while world.now < began + 8 * A_WHILE
+            && !world.map.range_at(position).active_homes().any(|home| home.as_str() == new)
+        {
+            world.tick();
+        }
+        let took = world.now - began;
+        assert!(ends_within.contains(&took.as_secs()), "{late_seconds} s late: {took:?}");
+    }
+}
+
+#[test]
 fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
     for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
     {
