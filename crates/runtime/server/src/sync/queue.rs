@@ -1,6 +1,6 @@
 //! The one queue of all halves that wait for a thread, and the threads that serve it.
 //!
-//! A half gets one poll and then goes to the back. The kinds of poll take turns, and so do the links within each: a link to another
+//! A half gets one poll, or a few brief ones, and then goes to the back. The kinds of poll take turns, and so do the links within each: a link to another
 //! home carries what many field cells bring, and would fall behind for good with an equal share.
 //!
 //! New writes are polled at the commands' priority, and backlogs below it. A thread cannot take back a priority that it has given up,

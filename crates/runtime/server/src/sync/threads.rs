@@ -4,19 +4,22 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, Builder};
 use std::time::{Duration, Instant};
 
-use cellmesh_sync::{Half, MIND_EVERY};
+use cellmesh_sync::{Half, MIND_EVERY, Step};
 use parking_lot::MutexGuard;
 use tokio::sync::Notify;
 
-use super::Shared;
 use super::agenda::{Agenda, Due, Taken};
 use super::queue::{Class, Job};
+use super::{Connection, Shared};
+use crate::clock::processor_time;
 use crate::forward::alarm;
 use crate::scheduling::Work;
 use crate::{Clock, background};
 
 /// A thread ends after this long without a job, and its pages go back to the allocator.
 const IDLE_TIME: Duration = Duration::from_millis(500);
+/// A half goes on sending new writes until it has had this much processor time.
+const SLICE: Duration = Duration::from_millis(5);
 
 impl Shared {
     /// Changes the agenda, and sets going whatever that has made due.
@@ -100,13 +103,27 @@ impl Shared {
                     let waited = self.clock.uptime() - since;
                     (class == Class::Backlog && half == Half::Send && waited > MIND_EVERY)
                         .then(|| self.background.note_waiting(waited));
-                    let step = self.poll_and_send(&connection, half);
+                    let step = self.poll_for_a_slice(&connection, half);
                     self.put_back(&connection, half, &step, rest);
                 }
             }
             crate::tidy_if_asked();
             if class == Class::NewWrites && self.agenda().queue(class).len() == 0 {
                 self.end_merges();
+            }
+        }
+    }
+
+    /// A link that has waited may have several shared windows to send, which cost next to nothing. If each took a round of the queue,
+    /// the link would fall out of its crowd and make its own, and so lengthen the round for all.
+    fn poll_for_a_slice(&self, connection: &Connection, half: Half) -> Step {
+        let began = processor_time();
+        loop {
+            let step = self.poll_and_send(connection, half);
+            let goes_on =
+                half == Half::Send && step.has_new_writes && step.again.is_some_and(|at| at <= self.clock.uptime());
+            if !goes_on || processor_time() >= began + SLICE {
+                return step;
             }
         }
     }
