@@ -69,8 +69,11 @@ At 191,000 requests a second, with the return and 55 s of limping, no build had 
 | second | 363 | 68% | 8, 37 |
 | second, with [commands at nice 4](alternatives/priorities-of-syncing.patch), while the machine was at its busiest | 388 | 55% | 3, 37 |
 | third | 349 | 73% | 11, 25 |
+| third, 105 s after the limping | 377 | 68% | 14, 63 |
 
-Two runs were stopped at their start, to free the processors for builds: one with four threads for new writes, and a longer one at this load. So it is not known whether that fleet recovers once its moves have ended. Backlogs at nice 0 were not tried, since they took under 20 ms a second here.
+Two runs were stopped at their start, to free the processors for builds: one with four threads for new writes, and a first try of the last row.
+**That row is still a collapse:** neither slot had moved, and the lag grew for most of the run. So the fleet is safe from this at 57% of its capacity, as a rule, and not at 76%. The replicas agreed 6 s after the load.
+Backlogs at nice 0 were not tried, since they took under 20 ms a second here.
 
 **Overload.** With no trouble, the first build served 250,000 requests a second in full, and not 286,000. Of 371,000 it served 290,000 on average over 40 s, and 256,000 in the worst 5 s. The worst lag was 8 s, and all was served 10 s after the load fell.
 
