@@ -267,11 +267,12 @@ fn lacked_by(holdings: &Holdings, backups: &[Backup]) -> Vec<u32> {
         if judged.is_some_and(|later| !later.lacks_writes_of(backup)) {
             continue;
         }
+        let was_short = judged.is_some_and(|later| !later.manifest.is_unfilled);
         let judge = |archive: &Archive| {
             let later = lacked.iter().flat_map(|(_, later)| later).chain([holdings]);
             let cell = &backup.manifest.cell;
             let verdicts: Vec<bool> =
-                later.map(|later| archive.has_writes_beyond(cell, later)).collect::<Result<_>>()?;
+                later.map(|later| archive.has_writes_beyond(cell, later, was_short)).collect::<Result<_>>()?;
             Ok((!verdicts.contains(&false), archive.holdings(cell)?))
         };
         let Ok((is_lacked, theirs)) = inspect(&backup.data(), judge) else {

@@ -261,8 +261,8 @@ async fn a_courier_file_brings_a_value_that_damage_took() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_backup_with_unsent_writes_outlasts_their_move_only_if_its_disk_was_lost() -> Result<()> {
-    for (is_lost, counts) in [(true, 2), (false, 1)] {
+async fn a_backup_with_unsent_writes_outlasts_their_move_only_if_they_were_lost() -> Result<()> {
+    for (is_lost, is_restored, counts) in [(true, false, 2), (true, true, 1), (false, false, 1)] {
         let (cluster, drive) = (start_unbalanced(3, 0, 2).await?, tempfile::tempdir()?);
         let (slot, homes, others) = placement(&cluster, "unsent").await?;
         let (home, heir) = (&*homes[0], &*others[0]);
@@ -272,6 +272,9 @@ async fn a_backup_with_unsent_writes_outlasts_their_move_only_if_its_disk_was_lo
         if is_lost {
             cluster.stop(home).await?;
             cluster.wipe(home)?;
+            if is_restored {
+                output_of(&["restore", "--dir", &text(cluster.folder(home)), "--from", &text(&drive)]).await?;
+            }
             cluster.serve(home).await?;
         }
         cluster.relay.heal();
@@ -280,7 +283,7 @@ async fn a_backup_with_unsent_writes_outlasts_their_move_only_if_its_disk_was_lo
         cluster.wait_until_caught_up().await?;
         for _ in 0..2 {
             back_up_cell(&cluster, home, drive.path()).await?;
-            assert_eq!(backup_count(drive.path()), counts, "{is_lost}");
+            assert_eq!(backup_count(drive.path()), counts, "{is_lost}, {is_restored}");
         }
     }
     Ok(())

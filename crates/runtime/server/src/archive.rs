@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Key, Knowledge, Now, Position, RING, Spans, without};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Key, Knowledge, Now, Position, RING, Spans, Vector, without};
 use cellmesh_disk::{Disk, SPARES, StoreConfig};
 use cellmesh_map::{Map, Stretch};
 use cellmesh_mesh::DiskHistory;
@@ -127,11 +127,12 @@ impl Archive {
 
     /// Whether it has a write, a removal or a payload that a later archive of its cell lacks.
     ///
-    /// A range that the cell no longer kept was handed over, but only with these writes if its disk had not gone back
-    /// meanwhile. Otherwise just those count as safe that a home had confirmed.
+    /// A range that the cell no longer kept was handed over with these writes if its disk had not gone back meanwhile.
+    /// The same holds if it had its own last writes back, unless an archive between the two `was_short` of any.
+    /// Otherwise just those count as safe that a home had confirmed.
     ///
     /// More knowledge does not show that. A cell counts its own writes over all its ranges, and a refill brings only each range's last.
-    pub fn has_writes_beyond(&self, cell: &CellId, later: &Holdings) -> Result<bool> {
+    pub fn has_writes_beyond(&self, cell: &CellId, later: &Holdings, was_short: bool) -> Result<bool> {
         const REMOVAL_BYTES_MAX: usize = 1 << 20;
         let snapshot = self.disk.replica().snapshot(&RING)?;
         for value in &later.lost {
@@ -140,10 +141,14 @@ impl Archive {
             }
         }
         let left = without(&self.whole, &later.due);
-        let handed = match later.history.continues(&DiskHistory::of(cell, self.replica())?) {
-            true => snapshot.knowledge().over(left.iter()),
-            false => crate::unsent::copied(self.replica())?.unwrap_or_default().over(left.iter()),
-        };
+        let (had, copied) = (snapshot.knowledge(), crate::unsent::copied(self.replica())?.unwrap_or_default());
+        let (had, copied) = (had.over(left.iter()), copied.over(left.iter()));
+        let is_back = |dot: Dot| later.known.iter().any(|(_, known)| known.has(dot));
+        let has_own_back = had.iter().all(|(span, known)| {
+            known.dots_of(cell).all(|dot| is_back(dot) || copied.covers(span, &Vector::from_iter([dot])))
+        });
+        let goes_on = later.history.continues(&DiskHistory::of(cell, self.replica())?);
+        let handed = if goes_on || (has_own_back && !was_short) { had } else { copied };
         let known = snapshot.knowledge().over(self.whole.iter());
         for (mut rest, base, _) in Knowledge::joined([&later.known, &handed]).gains(&known) {
             while !rest.is_empty() {
