@@ -11,3 +11,11 @@
 **Tests.** The last three in `sessions/split_tags.rs`.
 
 **Cost.** Only in split tags. A read after a pop takes a round trip to the part's homes, and gets `BEHIND` while a linked one does not answer. A pipeline that alternates between a forwarded part and pushes to a held one takes a round trip for each pair.
+
+| pipelines of 500 at one of four depots, on two processors of a busy machine, two runs | before | after |
+| --- | --- | --- |
+| `RPUSH` to a whole tag | 19 and 20 µs each | 23 and 16 µs |
+| `LPOP` there | 164 and 205 µs | 164 and 140 µs |
+| `ZADD` to many keys of a split tag, of which the depot holds one part | 31 and 30 µs | 2,494 and 2,867 µs |
+
+That last load is about 85 times slower. It could be spared if a push waited only for earlier writes that are no pushes, or whose keys its element names. That was not built, and it would miss a job that is itself a collection and is not named.
