@@ -1,6 +1,7 @@
 //! A peer's asks: those that wait for their turn, and those that are held until the replica can run them.
 //!
 //! A held request holds up only the later ones of its own session on the same keys, or all of them if it finds its keys as it runs.
+//! A held decision also holds up its session's later decisions on the same hash tags.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
@@ -64,6 +65,8 @@ pub struct Inbox<W> {
     held: Vec<Asked<W>>,
     held_keys: BTreeSet<(FlightId, Position)>,
     held_whole: BTreeSet<FlightId>,
+    /// The first position of each hash tag that a held decision has a key of.
+    held_tags: BTreeSet<(FlightId, Position)>,
     holds_token: bool,
     /// Whether the peer has said something that may free a held request.
     is_stirred: bool,
@@ -88,6 +91,14 @@ impl<W> Run<W> {
     }
 }
 
+impl<W: Work> Run<W> {
+    /// The hash tags of these keys, if it is a decision.
+    fn decided_tags(&self, positions: &[Position]) -> impl Iterator<Item = (FlightId, Position)> {
+        let (flight, decides) = (self.flight(), self.work.decided_at().is_some());
+        positions.iter().filter(move |_| decides).map(move |at| (flight, *at.tag_range().start()))
+    }
+}
+
 impl<W: Work> Inbox<W> {
     /// An inbox that keeps no request for longer than this. By then its client has had an error, and only a link that
     /// has failed can have kept the withdrawal from coming.
@@ -100,6 +111,7 @@ impl<W: Work> Inbox<W> {
             held,
             held_keys,
             held_whole: BTreeSet::new(),
+            held_tags: BTreeSet::new(),
             holds_token,
             is_stirred: false,
             rewound_at,
@@ -237,6 +249,7 @@ impl<W: Work> Inbox<W> {
         }
         self.held_keys.clear();
         self.held_whole.clear();
+        self.held_tags.clear();
         (self.holds_token, self.rewound_at) = (false, now);
         Ok(count)
     }
@@ -341,6 +354,7 @@ impl<W: Work> Inbox<W> {
         }
         self.held_whole.contains(&flight)
             || positions.iter().any(|position| self.held_keys.contains(&(flight, *position)))
+            || run.decided_tags(positions).any(|tag| self.held_tags.contains(&tag))
     }
 
     /// Keeps a request on these keys for the next turn.
@@ -348,6 +362,7 @@ impl<W: Work> Inbox<W> {
         if let Ask::Run(run) = &asked.ask {
             self.held_keys.extend(positions.iter().map(|position| (run.flight(), *position)));
             self.held_whole.extend(run.work.further_reach().map(|_| run.flight()));
+            self.held_tags.extend(run.decided_tags(positions));
             self.holds_token |= run.work.has_token() && !positions.is_empty();
         }
         self.held.push(Asked { was_held: true, ..asked });

@@ -20,6 +20,7 @@ use super::{NOT_AUTHENTICATED, error, keyword, transaction, unknown_subcommand};
 use crate::access::User;
 use crate::connection::{Basis, Next, Session};
 use crate::forward::{Failure, Goal, Job, Outcome, Ticket};
+use crate::leaders::is_unconfirmed;
 use crate::notify::{Counting, Publication};
 use crate::work::{Script, Step, Work};
 
@@ -143,7 +144,10 @@ impl Session {
         let is_it = |it: &&mut Publisher| matches!(it, Publisher::Running(its, _) if *its == ticket);
         let publisher = self.publishers.jobs.iter_mut().find(is_it)?;
         let running = std::mem::replace(publisher, Publisher::Ended(Vec::new(), Lsn::default()));
-        if let (Outcome::Failed(Failure::Uncertain), Publisher::Running(_, prospect)) = (&*outcome, running) {
+        // The error for a decision that was not confirmed has replaced the reply, and the messages with it.
+        let are_lost = matches!(outcome, Outcome::Failed(Failure::Uncertain))
+            || matches!(outcome, Outcome::Done { reply, .. } if is_unconfirmed(reply));
+        if are_lost && let Publisher::Running(_, prospect) = running {
             *publisher = Publisher::Ended(prospect.into_losses(self.user.as_deref()), Lsn::default());
         }
         if let Outcome::Done { reply, lsn, .. } = outcome

@@ -21,6 +21,8 @@ use crate::leaders::{Layout, Lead, NOT_TAKEN_OVER, WITH_A_LOST_LEADER, handover}
 /// The commands that cover all the hash slots that a cell leads.
 const LISTINGS: [&str; 4] = ["scan", "keys", "dbsize", "randomkey"];
 
+const SEVERAL_LEADERS: &str = "CROSSSLOT these keys have several leaders; give them a common hash tag";
+
 /// Enough for a pipeline to wait out a change of leader.
 const REDIRECT_TIME_MAX: Duration = Duration::from_secs(10);
 /// Each chunk of a pipeline but the last has more bytes than this, and the next follows sooner than that.
@@ -49,6 +51,8 @@ pub(crate) enum Detour {
     RollCall(Call),
     /// Commands that passed under an older layout have to end first.
     Later,
+    /// One of those, for a `WATCH` with this first key.
+    OfWatch(Blob, Box<Self>),
 }
 
 impl Detour {
@@ -107,7 +111,37 @@ impl Session {
     }
 
     /// What keeps a command on the cluster port from running. One that is wrong anyway is left to get its error.
+    ///
+    /// A transaction with watches is never redirected, since its client would send it where nothing is watched.
+    #[inline]
     pub fn detour(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> Option<Detour> {
+        if self.transaction.as_ref().is_some_and(Transaction::is_tripped) {
+            return None;
+        }
+        let detour = self.detour_for_command(args, waker, now)?;
+        let Some(open) = &self.transaction else {
+            return Some(match args {
+                [name, key, ..] if name.eq_ignore_ascii_case(b"watch") => {
+                    Detour::OfWatch(Blob::new(key), detour.into())
+                }
+                _ => detour,
+            });
+        };
+        let (Detour::Refusal(reply), Some(watched_at)) = (&detour, open.watched_at()) else { return Some(detour) };
+        if !is_moved(reply) {
+            return Some(detour);
+        }
+        // After a nil the client begins again, which is no use if its keys have several leaders.
+        let layout = self.service.executor.leaders.layout.load_full();
+        let lead = layout.leads.get(layout.index_of(watched_at.hash_slot()));
+        if lead.is_some_and(|lead| lead.leader.cell == self.service.executor.cell) {
+            return Some(Detour::Refusal(error(SEVERAL_LEADERS)));
+        }
+        transaction::trip(self);
+        None
+    }
+
+    fn detour_for_command(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> Option<Detour> {
         self.user.as_ref()?;
         let call = without_token(args);
         let name = call.first()?;
@@ -258,9 +292,7 @@ impl Session {
         };
         let indexes = || positions.iter().map(|position| layout.index_of(position.hash_slot()));
         if positions.len() > 1 && indexes().any(|index| layout.leads[index].leader != *leader) {
-            return Some(Detour::Refusal(error(
-                "CROSSSLOT these keys have several leaders; give them a common hash tag",
-            )));
+            return Some(Detour::Refusal(error(SEVERAL_LEADERS)));
         }
         if let Some(detour) = self.handover_among(indexes(), checked_at) {
             return Some(detour);
@@ -290,6 +322,13 @@ impl Session {
     }
 
     pub fn take_detour(&mut self, detour: Detour, now: Now) -> Next {
+        if let Detour::OfWatch(key, detour) = detour {
+            let next = self.take_detour(*detour, now);
+            if let Next::Reply(refusal) = &next {
+                self.note_refused_watch(key, is_moved(refusal));
+            }
+            return next;
+        }
         self.awaits_leader = matches!(detour, Detour::Handover(_) | Detour::Debt | Detour::RollCall(_));
         let is_refused = self.awaits_leader && self.is_settled() && self.must_stop_waiting(now);
         match (detour, self.pass.layout.clone()) {
@@ -335,6 +374,10 @@ impl Session {
         let passed = self.pass.layout.as_ref().filter(|layout| self.is_on_cluster_port() && !layout.leads.is_empty());
         passed.map_or(vec![Stretch::RING], |layout| layout.stretches_of(&self.service.executor.cell))
     }
+}
+
+fn is_moved(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(reason) if reason.starts_with("MOVED"))
 }
 
 fn moved(hash_slot: u16, layout: &Layout) -> String {

@@ -42,6 +42,8 @@ pub(crate) struct Transaction {
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
+    /// Whether another cell has come to lead its watched keys. Nothing more is queued, and `EXEC` gives nil.
+    is_tripped: bool,
     /// That of the cell's users when its steps were first checked.
     users_edition: u64,
     /// Which of `EVAL` and its siblings its programs came by.
@@ -61,6 +63,15 @@ impl Transaction {
     /// Where its keys lie, unless it will not run.
     pub fn positions(&self) -> Option<&[Position]> {
         (!self.is_spoiled).then_some(&self.positions)
+    }
+
+    /// Where a key lies whose `WATCH` has succeeded.
+    pub(super) fn watched_at(&self) -> Option<Position> {
+        self.watched.iter().find(|(_, sighting)| sighting.is_some()).map(|(key, _)| Position::of(key))
+    }
+
+    pub(super) fn is_tripped(&self) -> bool {
+        self.is_tripped
     }
 
     /// Whether its outcome depends on what its keys hold.
@@ -315,6 +326,10 @@ pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next,
 
 pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -> Result<Next, Reply> {
     let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    // Under a token, a nil would deny an earlier run.
+    if transaction.is_tripped && token.is_none() {
+        return Ok(Reply::NullArray.into());
+    }
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
@@ -358,6 +373,11 @@ pub(super) fn queue(session: &mut Session, add: impl FnOnce(&mut Transaction)) -
         }
     }
     QUEUED
+}
+
+/// Gives up the open transaction, as a change to a watched key would.
+pub(super) fn trip(session: &mut Session) {
+    session.transaction = Some(Transaction { is_spoiled: true, is_tripped: true, ..Transaction::default() });
 }
 
 /// Refuses a command that has no place in a transaction.

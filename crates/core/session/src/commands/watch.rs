@@ -17,17 +17,21 @@ pub(crate) enum LoneWatch {
     /// In this turn.
     Begun,
     Awaited,
+    /// A cluster port has refused it. It lasts for the requests that came with it.
+    Refused,
 }
 
 impl Session {
     /// Ends a turn that has run `used` bytes and left `rest`.
     ///
-    /// A client that has waited for the reply to its `WATCH` learns of a refusal, and puts the connection back in its pool with no
-    /// `UNWATCH`. So such a watch ends there. What was sent behind a `WATCH` still counts on it.
+    /// A library with a pool waits for the reply to its `WATCH`, and after a refusal puts the connection back with no `UNWATCH`.
+    /// So such a watch ends there. What was sent behind a `WATCH` still counts on it, and any other client may have sent more.
     #[inline]
     pub fn end_refused_watch(&mut self, used: usize, rest: &[u8]) {
         let Some(watch) = self.lone_watch.take() else { return };
         match (watch, self.has_task()) {
+            (LoneWatch::Refused, _) if rest.is_empty() => self.watched.clear(),
+            (LoneWatch::Refused, _) => self.lone_watch = Some(watch),
             _ if !rest.is_empty() => {}
             (LoneWatch::Begun, true) => self.lone_watch = Some(LoneWatch::Awaited),
             (LoneWatch::Begun, false) => {}
@@ -35,6 +39,17 @@ impl Session {
             (LoneWatch::Awaited, true) => self.lone_watch = Some(watch),
             (LoneWatch::Awaited, false) => self.watched.clear(),
         }
+    }
+
+    /// Trips the watch of a `WATCH` that a cluster port has refused. A client that `is_redirected` sets it at another cell.
+    pub(super) fn note_refused_watch(&mut self, key: Blob, is_redirected: bool) {
+        let is_first = self.watched.is_empty() || self.lone_watch == Some(LoneWatch::Refused);
+        self.lone_watch = (is_first && (is_redirected || self.resends())).then_some(LoneWatch::Refused);
+        self.first_watched(Some(Position::of(&key)));
+        if self.watched.len() >= KEYS_MAX {
+            self.watched.pop_last();
+        }
+        self.watched.insert(key, None);
     }
 }
 
@@ -60,7 +75,7 @@ pub(super) fn watch(session: &mut Session, keys: &[&[u8]], now: Now) -> Result<N
     if session.watched.len() + keys.len() > KEYS_MAX {
         return Err(Reply::error(format!("ERR a connection may watch {KEYS_MAX} keys at most")));
     }
-    session.lone_watch = session.watched.is_empty().then_some(LoneWatch::Begun);
+    session.lone_watch = (session.watched.is_empty() && session.resends()).then_some(LoneWatch::Begun);
     let first = session.first_watched(keys.first().map(|key| Position::of(key)));
     // A key with no sighting trips the watch, so a pipeline whose `WATCH` has failed commits nothing.
     session.watched.extend(keys.iter().map(|key| (key.clone(), None)));

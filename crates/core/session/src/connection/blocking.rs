@@ -121,12 +121,19 @@ impl Search {
                     has_given |= look.takes_new_entries();
                     found.push(reply);
                 }
-                // An error would say that no entry was given.
-                _ if has_given => break,
+                // A refusal would say that no entry was given. But a stream that may have given some must not pass for empty.
+                reply if has_given && !is_uncertain(&reply) => break,
                 reply => return Ok(Some(Ending::Encoded(reply?, Lsn::default()))),
             }
         }
         Ok(joined(found).map(|reply| Ending::Encoded(reply, Lsn::default())))
+    }
+}
+
+fn is_uncertain(reply: &Result<Blob, Failure>) -> bool {
+    match reply {
+        Ok(reply) => reply.starts_with(b"-UNCERTAIN"),
+        Err(failure) => failure.to_string().starts_with("UNCERTAIN"),
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! A move or a group keeps what it took, so its connection closes in place of an error. So does that
 //! of a transaction by which redis-py only sets and removes, which is how Celery keeps track of jobs. Neither happens if the client might
-//! then send a write again that would do more the second time.
+//! then send a write again that would do more the second time, or would go on without its watches, its read mode or its subscriptions.
 //!
 //! BullMQ takes an error of the script that ends a job for the job's own. So ioredis' connection closes in place of `BEHIND` for a script
 //! that is its only unanswered request. That has not run, and is sent again.
@@ -17,7 +17,7 @@ use cellmesh_replica::Lsn;
 use cellmesh_types::Command;
 
 use super::deadline::PAUSE;
-use super::{Ending, Port, Session};
+use super::{Ending, Port, ReadMode, Session};
 use crate::forward::{Failure, Job, Outcome};
 use crate::work::{Claim, Taken};
 
@@ -44,8 +44,17 @@ pub(super) struct Resends {
     unrepeatable_at: Option<Duration>,
     /// Whether all of its pipeline so far is one transaction with no such write.
     is_harmless_transaction: bool,
+    /// Whether its last transaction reads, and whether it writes. A second run would read what the first has written.
+    reads: bool,
+    writes: bool,
     /// Whether its last command is a script that may write.
     ends_with_script: bool,
+}
+
+impl Resends {
+    fn note_unrepeatable(&mut self, now: Now) {
+        *self = Self { unrepeatable_at: Some(now.uptime), ..Self::default() };
+    }
 }
 
 /// Makes one look. A pop that is decided has a [`Claim`], which must go with the reply, or else its elements go back.
@@ -101,29 +110,47 @@ impl Session {
     /// Notes a command that is about to run, and that is a data command unless it is `None`.
     #[inline]
     pub(super) fn note_for_resends(&mut self, command: Option<&Command>, args: &[&[u8]], now: Now) {
+        let is_queued = self.transaction.is_some();
         let is_harmless = |command: &Command| match command.name {
             _ if !command.is_write => true,
             "hset" | "hdel" | "sadd" | "srem" | "zrem" | "del" | "expire" | "pexpire" | "setex" => true,
             "set" => args.len() == 3,
             "zadd" => args.len() == 4,
-            _ => command.blocking(args).is_some(),
+            _ => !is_queued && command.blocking(args).is_some(),
         };
-        let may_write =
-            || [&b"eval"[..], b"evalsha", b"mesh", b"publish"].iter().any(|name| args[0].eq_ignore_ascii_case(name));
-        if self.transaction.is_none() {
+        let is_any = |names: &[&str]| names.iter().any(|name| args[0].eq_ignore_ascii_case(name.as_bytes()));
+        let may_write = || is_any(&["eval", "evalsha", "mesh", "publish", "flushall", "flushdb"]);
+        if is_queued {
+            let is_write = command.is_some_and(|it| it.is_write);
+            self.resends.writes |= is_write;
+            self.resends.reads |= !is_write && !is_any(&["exec"]);
+            self.resends.is_harmless_transaction &= !(self.resends.reads && self.resends.writes);
+        } else {
+            (self.resends.reads, self.resends.writes) = (false, false);
             self.resends.is_harmless_transaction = command.is_none()
                 && args[0].eq_ignore_ascii_case(b"multi")
                 && self.resends()
                 && self.deadline.times_each_reply
-                && self.watched.is_empty()
                 && self.outwaiting(false).may_hang_up;
         }
         if self.resends.unrepeatable_at != Some(now.uptime) && command.map_or_else(may_write, |it| !is_harmless(it)) {
-            self.resends =
-                Resends { unrepeatable_at: Some(now.uptime), is_harmless_transaction: false, ends_with_script: false };
+            self.resends.note_unrepeatable(now);
         }
-        self.resends.ends_with_script = self.resends_after_closing
-            && [&b"eval"[..], b"evalsha"].iter().any(|name| args[0].eq_ignore_ascii_case(name));
+        self.resends.ends_with_script = self.resends_after_closing && is_any(&["eval", "evalsha"]);
+    }
+
+    /// The same for a streak, whose writes are not told apart.
+    #[inline]
+    pub(super) fn note_streak_for_resends(&mut self, now: Now) {
+        self.resends.note_unrepeatable(now);
+    }
+
+    /// Whether it has nothing that its client would lack, with no error, on a new connection.
+    fn is_replaceable(&self) -> bool {
+        self.watched.is_empty()
+            && self.transaction.is_none()
+            && self.ahead.mode == ReadMode::default()
+            && self.subscriptions.bytes() == 0
     }
 
     /// The reply of a job that is no task's.
@@ -134,7 +161,8 @@ impl Session {
         let is_refused_script = self.resends.ends_with_script
             && matches!(&outcome, Outcome::Failed(failure) if failure.to_string().starts_with("BEHIND"))
             && self.replies.awaits_only(number)
-            && !self.has_task();
+            && !self.has_task()
+            && self.is_replaceable();
         if is_refused_script || (is_lost && self.resends.is_harmless_transaction) {
             self.close();
             return Ok(Blob::default());
@@ -147,7 +175,9 @@ impl Session {
         // A long pipeline comes in parts, and one of them may be answered before the next has come.
         let is_apart = |came_at: Duration| self.resends.unrepeatable_at.is_none_or(|at| at + PAUSE <= came_at);
         Outwaiting {
-            may_hang_up: !has_token && self.deadline.came_first_at(self.command_offset).is_some_and(is_apart),
+            may_hang_up: !has_token
+                && self.is_replaceable()
+                && self.deadline.came_first_at(self.command_offset).is_some_and(is_apart),
             outwaits_backlogs: !has_token && self.resends() && self.deadline.times_each_reply,
         }
     }

@@ -678,3 +678,86 @@ fn a_waiting_move_whose_leader_stays_silent_hangs_up_within_a_requests_wait() {
     world.pass(SECOND * 9 / 4);
     assert!(world.is_closed(client));
 }
+
+#[test]
+fn redis_pys_transaction_gets_its_error_if_it_reads_and_writes_or_pops() {
+    for (steps, is_told) in [
+        ("HSET jobs a 1; DEL jobs", false),
+        ("HGETALL jobs; DEL jobs", true),
+        ("HSET jobs a 1; HLEN jobs", true),
+        ("BLMOVE {jobs}a {jobs}b LEFT LEFT 0", true),
+    ] {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py; HSET jobs b 1"), "OK; 1");
+        world.homes("jobs").into_iter().for_each(|home| world.hold_answers(home, FIELD, SECOND * 10));
+        world.send(client, &format!("MULTI; {steps}; EXEC"));
+        world.pass(SECOND / 10);
+        world.homes("jobs").into_iter().for_each(|home| world.crash(home));
+        world.pass(SECOND * 4);
+        let replies = world.take(client);
+        assert_eq!(replies.ends_with("-UNCERTAIN"), is_told, "{steps}: {replies}");
+        assert!(is_told || world.is_closed(client), "{steps}");
+    }
+}
+
+#[test]
+fn redis_pys_transaction_gets_its_error_after_a_streak_or_with_a_read_mode() {
+    for (before, pause) in
+        [("SET {own}n 1; SET {own}n 1; INCR {own}n; INCR {own}n", Duration::ZERO), ("MESH READS STRICT", SECOND)]
+    {
+        let mut world = World::new();
+        let (client, [home, _]) = (world.connect(FIELD), world.homes("jobs"));
+        assert_eq!(world.run(client, "CLIENT SETINFO LIB-NAME redis-py; HSET jobs b 1"), "OK; 1");
+        world.run(client, before);
+        world.pass(pause);
+        world.hold_answers(home, FIELD, SECOND * 10);
+        world.send(client, "MULTI; HSET jobs a 1; EXEC");
+        world.pass(SECOND / 10);
+        world.crash(home);
+        assert_eq!(world.receive(client, 3), "OK; QUEUED; -UNCERTAIN", "{before}");
+    }
+}
+
+#[test]
+fn a_pipelined_unlock_never_passes_the_decision_before_it() {
+    let mut world = World::meshed(2);
+    CORES.into_iter().tuple_combinations().for_each(|(one, other)| {
+        world.delay(one, other, SECOND / 50);
+        world.delay(other, one, SECOND / 50);
+    });
+    for (number, cell) in (0..4).cartesian_product(CORES.into_iter().chain([FIELD])) {
+        let tag = format!("{{{cell}{number}}}");
+        let (holder, [leader, _]) = (world.connect(cell), homes_of(&world, &tag));
+        let reader = world.connect(leader);
+        assert_eq!(world.run(holder, &format!("SET {tag}lock mine NX")), "OK");
+        world.pass(SECOND * 3);
+        assert_eq!(world.run(holder, &format!("SET {tag}doc a")), "OK");
+        world.send(holder, &format!("APPEND {tag}doc b; DELIFEQ {tag}lock mine"));
+        for _ in 0..100 {
+            let seen = world.run(reader, &format!("MESH READS LOCAL; MGET {tag}doc {tag}lock"));
+            assert!(seen.ends_with("mine]") || seen == "OK; [ab nil]", "{tag}: {seen}");
+            world.step();
+        }
+        assert_eq!(world.receive(holder, 2), "2; 1");
+    }
+}
+
+#[test]
+fn a_subscriber_is_closed_for_the_message_of_a_decision_that_is_not_confirmed() {
+    let script = r#"EVAL "redis.call('set', KEYS[1], 1) redis.call('publish', 'news', 0)" 1 k"#;
+    for (token, is_forwarded) in ["", "MESH ONCE t "].into_iter().cartesian_product([false, true]) {
+        let mut world = World::meshed(3);
+        let leader = succession_at(&world.map, Position::of(b"k"))[0].to_string();
+        let others = Vec::from_iter(CORES.into_iter().filter(|cell| *cell != leader));
+        let cell = if is_forwarded { FIELD } else { &leader };
+        let [listener, publisher] = [(); 2].map(|()| world.connect(cell));
+        world.run(listener, "SUBSCRIBE news");
+        assert_eq!(world.run(publisher, "SET k 0 NX"), "OK");
+        world.cut(&leader, &others);
+        assert_eq!(world.run(publisher, &format!("{token}{script}")), "-UNCERTAIN", "{token} at {cell}");
+        world.cut(&leader, &[]);
+        world.pass(SECOND * 20);
+        assert!(world.is_closed(listener), "{token} at {cell}");
+    }
+}

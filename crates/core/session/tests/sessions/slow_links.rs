@@ -110,7 +110,17 @@ fn a_script_that_finishes_a_job_is_not_refused_for_the_next_jobs_slow_link() {
     assert_eq!(world.run(again, &script), "1");
 }
 
-/// A known bug: see the same.
+#[test]
+fn ioredis_is_not_closed_for_a_refused_script_if_it_would_lose_a_watch_or_a_read_mode() {
+    for state in ["WATCH balance", "MESH READS STRICT"] {
+        let (mut world, home, script) = with_a_job_behind_a_slow_link();
+        let client = world.connect(&home);
+        assert_eq!(world.run(client, &format!("CLIENT SETINFO LIB-NAME ioredis; {state}")), "OK; OK");
+        assert_eq!(world.run(client, &script), "-BEHIND", "{state}");
+    }
+}
+
+/// A known bug: see `journal/bugs/found-cclients-7-a-finished-job-is-marked-failed.md`.
 #[test]
 #[should_panic(expected = "the job is marked as failed")]
 fn a_script_that_finishes_a_job_is_not_refused_though_its_worker_has_another_request_under_way() {
