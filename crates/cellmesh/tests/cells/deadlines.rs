@@ -135,6 +135,38 @@ async fn a_clean_stop_runs_a_pipeline_only_if_it_answers_all_of_it() -> Result<(
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clean_stop_returns_the_jobs_that_a_slow_worker_was_not_sent() -> Result<()> {
+    const JOBS: usize = 300;
+    let job = "x".repeat(100_000);
+    let reply_bytes = format!("${}\r\n{job}\r\n", job.len()).len();
+    for core_count in [1, 2] {
+        let cluster = start(core_count, 0).await?;
+        for _ in 0..JOBS {
+            cluster.run("core-1", command!["RPUSH", "jobs", job.clone()]).await?;
+        }
+        let queued = async || anyhow::Ok(cluster.run("core-1", "LLEN jobs").await?.parse::<usize>()?);
+        let mut worker = TcpStream::connect(cluster.address("core-1")?).await?;
+        worker.write_all("LPOP jobs\r\n".repeat(JOBS).as_bytes()).await?;
+        let has_begun = || async {
+            ensure!(queued().await? < JOBS);
+            Ok(())
+        };
+        cluster.wait_for("the first pops", has_begun).await?;
+        cluster.stop("core-1").await?;
+        let given = worker.read_to_end(&mut Vec::new()).await? / reply_bytes;
+        assert!(given < JOBS, "the socket has taken every reply");
+        cluster.serve("core-1").await?;
+        let are_back = || async {
+            let queued = queued().await?;
+            ensure!(given + queued == JOBS, "{given} were given and {queued} are queued");
+            Ok(())
+        };
+        cluster.wait_for("the unsent jobs", are_back).await?;
+    }
+    Ok(())
+}
+
 /// Makes syncs hang for as long as a file exists.
 const STALLING_DISK: &str = r#"
 #define _GNU_SOURCE

@@ -63,6 +63,7 @@ pub struct Service {
     /// Those whose requests are known to have waited long.
     pub(crate) late_crowd: Crowd,
     pub(crate) is_stopping: AtomicBool,
+    pub(crate) are_clients_dismissed: AtomicBool,
     /// The uptime at which another cell's write was last found to wait for the store, in milliseconds.
     pub(crate) store_awaited_at_ms: AtomicU64,
     pub(crate) queue_waits: QueueWaits,
@@ -120,6 +121,7 @@ impl Service {
             unread_crowd: Crowd::default(),
             late_crowd: Crowd::default(),
             is_stopping: AtomicBool::new(false),
+            are_clients_dismissed: AtomicBool::new(false),
             store_awaited_at_ms: AtomicU64::new(0),
             queue_waits: QueueWaits::default(),
             directory: Arc::default(),
@@ -284,6 +286,16 @@ impl Service {
     /// Whether the connections have all done as a stop asks.
     pub fn may_stop(&self) -> bool {
         self.counts.parted.load(Ordering::Acquire) >= self.counts.connections.load(Ordering::Acquire)
+    }
+
+    /// Has the drivers drop all connections. That saves which pops no client has been given, so the log must still be open.
+    pub fn dismiss_clients(&self) {
+        self.are_clients_dismissed.store(true, Ordering::Release);
+    }
+
+    /// Whether any connection has yet to be dropped.
+    pub fn has_clients(&self) -> bool {
+        self.counts.connections.load(Ordering::Acquire) > 0
     }
 
     /// A number that rises during a stop while a pipeline or its replies are still crossing whose client would send it again whole.

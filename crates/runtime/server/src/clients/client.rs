@@ -75,6 +75,9 @@ impl Duty for Client {
 
     fn send(&mut self, now: Now) -> Option<Wait> {
         let must_poll = self.unless_broken(|client| client.write(now));
+        if self.connection.is_dismissed() {
+            return None;
+        }
         if self.is_broken {
             return (!self.connection.is_finished()).then_some(Wait { turn_at: self.timer.at, synced: None });
         }
