@@ -19,7 +19,7 @@ PROMISES ?= --seconds 600
 # A test of real cells runs several servers, and their limits on time hold only with processors to spare.
 TEST_THREADS ?= $(shell threads=$$(($$(nproc) / 4)); echo $$((threads < 2 ? 2 : threads)))
 
-.PHONY: short-faults short-promises tools archives clients jobs example build cross-build profiled-build crowded drill failed-calls faults promises test samples lint dist packages
+.PHONY: finds short-faults short-promises tools archives clients jobs example build cross-build profiled-build crowded drill failed-calls faults promises test samples lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -39,6 +39,12 @@ failed-calls: packages
 
 promises: build tools $(VENV)/ready
 	CELLMESH=target/release/cellmesh $(VENV)/bin/python tests/promises/check.py $(PROMISES)
+
+# The testers' scripts, which need root. FINDS takes folders or scripts, or `--open` for those that are expected to fail.
+finds: build tools $(VENV)/ready
+	$(call need,nft,nftables)
+	cd tests/clients && npm ci --no-audit --no-fund
+	CELLMESH=target/release/cellmesh NODE_PATH=$(CURDIR)/tests/clients/node_modules $(VENV)/bin/python tests/finds/run.py $(FINDS)
 
 short-faults: build
 	target/release/cellmesh faults --duration 1m --seed 1

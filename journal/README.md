@@ -5,7 +5,7 @@ This page lists the key ones.
 
 | folder | what it holds | names |
 | --- | --- | --- |
-| [`bugs/`](bugs) | a bug's cause, its state and its test | Most are `GROUP-N-symptom.md`, where the group is the area or the round of testing that found it. Some have `found-` in front, and some only a symptom. For `storm-2` in the [known issues](../docs/known-issues.md), try `ls bugs/*storm-2-*`. A start such as `P27` or `X25` is a row of [the list of promises](promise-list.md). |
+| [`bugs/`](bugs) | a bug's cause, its state and its test | Most are `GROUP-N-symptom.md`, where the group is the area or the round of testing that found it. Those that were found in 0.8.0 have `open-` in front, whether or not they are mended. Some have `found-`, and some only a symptom. For `storm-2` in the [known issues](../docs/known-issues.md), try `ls bugs/*storm-2-*`. A start such as `P27` or `X25` is a row of [the list of promises](promise-list.md). |
 | [`alternatives/`](alternatives) | what was built and not kept | Each is named for its idea. A `.patch` is against the code of its time, and a `.rs` is an experiment. Search the journal for its name to find the verdict. |
 
 ## Data and merging
@@ -25,6 +25,8 @@ This page lists the key ones.
 
 ## Storage
 
+- [pairing-keys-with-knowledge](pairing-keys-with-knowledge.md): No reader may see a key as less than its knowledge covers.
+- [one-account-of-room](one-account-of-room.md): What may use a disk's last room.
 - [log-lanes-and-direct-writes](log-lanes-and-direct-writes.md): The log has one counter for all threads, and direct writes.
 - [store-follows-by-epochs](store-follows-by-epochs.md): The store follows the log by epochs, from the cache.
 - [one-sync-a-commit](one-sync-a-commit.md): One sync for each commit, and why that was undone.
@@ -66,6 +68,8 @@ This page lists the key ones.
 
 ## Locks, queues and messages
 
+- [held-up-work](held-up-work.md): A write that is held up never wins over a later one.
+- [a-pledge-until-the-reply-has-left](a-pledge-until-the-reply-has-left.md): When a popped element counts as given.
 - [deciding-in-one-place](deciding-in-one-place.md): Linked depots decide each lock and pop in one place.
 - [cluster-clients](cluster-clients.md): Cluster clients go straight to a home.
 - [carbons](carbons.md): A second home gets a leader's writes without a hurried sync.
@@ -98,7 +102,8 @@ This page lists the key ones.
 
 - [simulator](simulator.md): What the simulator checks against.
 - [one-test-world](one-test-world.md): All tests share one simulated world.
-- [promise-list](promise-list.md): Every promise and every exception, by number.
+- [promise-list](promise-list.md), [promise-exceptions](promise-exceptions.md): Every promise and every exception, by number.
+- [the-full-storm-of-0.8.0](the-full-storm-of-0.8.0.md): Where the time went with 2 billion keys, in the run that lost increments.
 - [last-checks-of-0.8.0](last-checks-of-0.8.0.md): Every run of the fault suite and of the check of promises for this release.
 - [checking-from-outside](checking-from-outside.md): Answers are checked from a record of requests.
 - [assumptions](assumptions.md): What is assumed of the libraries, and where that was wrong.

@@ -1,6 +1,6 @@
 # The main job at its full size, on 0.8.0
 
-**It failed: five shared counters lost confirmed increments, and their replicas differ for good.** [A race at the end of a fill](LOSSLINK) did that. It also refused a fifth of all requests in the merge.
+**It failed: five shared counters lost confirmed increments, and their replicas differ for good.** [A race at the end of a fill](bugs/open-loss-1-a-move-wipes-keys.md) did that. It also refused a fifth of all requests in the merge.
 
 This is one run of `cellmesh storm --steps calm,storm,audit` on `e39f4238`, built with frame pointers: 280 cells, 2 billion keys, 1.5 million requests a second.
 It had 61 virtual machines of 8 processors. Their hosts withheld 5% from the median depot and up to about half from single ones. Each also made its own load and carried its network in a tunnel, and a profile of 5 s was taken in the dark and in the merge.

@@ -13,7 +13,7 @@
 | An operator's command for each new cluster | It is right, but a provisioned cluster would no longer start by itself. Leaving the file out gives just that. |
 | Let the file count for some days after `provision` | It would settle safety by a clock, and miss a loss within those days. |
 
-**Test.** `a_voter_that_has_lost_its_volume_founds_a_cluster_only_if_…` in `voters`. It sets the option that the file stands for.
+**Test.** `nor_does_it_though_first_start_is_copied_in_again` in `voters`. It sets the option that the file stands for.
 
 **A second model's verdict.** The histories hold while no field cell is in reach, since a script that copies the file in would replay any other input of a first start too. They rule out only a fix that keeps the unattended first start: the first option above is a real fix, and was declined for its cost.
 

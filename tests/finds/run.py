@@ -53,8 +53,13 @@ def is_as_expected(script: Path, arguments: list[str], logs: Path) -> bool:
     name, began = script.relative_to(HERE).with_suffix("").as_posix(), time.monotonic()
     log, is_open = logs / f"{name.replace('/', '.')}.log", script in open_bugs() and not arguments
     passes = run(script, arguments, log) == 0
-    verdict = [["FAILED", "passed"], ["failed as expected", "passed, though it is marked"]][is_open][passes]
     last_line = log.read_text(errors="replace").strip().rpartition("\n")[2]
+    if passes:
+        verdict = "passed, though it is marked," if is_open else "passed"
+    elif is_open:
+        verdict = "failed as expected" if last_line.startswith("BUG") else "gave no verdict"
+    else:
+        verdict = "FAILED"
     print(f"{name} {verdict} in {time.monotonic() - began:.0f} s: {last_line[:200]}", flush=True)
     return passes or is_open
 

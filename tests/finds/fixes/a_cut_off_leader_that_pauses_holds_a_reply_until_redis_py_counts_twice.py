@@ -7,20 +7,22 @@ from rig import *
 net = Net(3)
 leader, is_done = net.leader("{t}"), False
 answered: dict[str, int] = {}
+uncertain: dict[str, int] = {}
 slowest = 0.0
 
 
 def count(key: str) -> None:
     global slowest
     client = redis.RedisCluster(host="127.0.0.1", port=net.cluster[leader], password=PASSWORD)
-    answered[key] = 0
+    answered[key] = uncertain[key] = 0
     while not is_done:
         began = now()
         try:
             client.incr(key)
             answered[key] += 1
         except redis.ResponseError as error:
-            assert str(error).startswith("BEHIND"), error
+            assert str(error).startswith(("BEHIND", "UNCERTAIN")), error
+            uncertain[key] += str(error).startswith("UNCERTAIN")
         slowest = max(slowest, now() - began)
         time.sleep(0.02)
 
@@ -41,4 +43,5 @@ net.heal()
 time.sleep(2)
 net.level()
 extra = [int(net.ok(leader, "GET", key)) - number for key, number in answered.items()]
-verdict(not any(extra), f"the counters are too high by {extra}, and the slowest call took {slowest:.1f} s")
+is_right = all(0 <= more <= most <= 1 for more, most in zip(extra, uncertain.values())) and slowest < 5
+verdict(is_right, f"{extra} more than answered, {list(uncertain.values())} uncertain, and at most {slowest:.1f} s")

@@ -251,22 +251,28 @@ fn after_a_forced_undelete(history: &str) -> Cell {
     depot
 }
 
-/// See `journal/what-merges-define.md`.
+const EDIT_BESIDE_A_DARK_TEXT: &str =
+    r#"a: JSON.SET k $ {"n":1}; merge; a: JSON.SET k $.paid true; b: JSON.SET k $ {"n":2}"#;
+
+/// A known bug: see `journal/bugs/undelete-5-a-dark-write-is-taken-to-have-seen-all.md`.
 #[test]
-fn a_dark_cells_later_text_counts_as_having_seen_a_saved_edit_which_is_listed() {
-    let history = r#"a: JSON.SET k $ {"n":1}; merge; a: JSON.SET k $.paid true; b: JSON.SET k $ {"n":2}"#;
-    let mut depot = after_a_forced_undelete(history);
-    assert_eq!(depot.run("JSON.GET k"), r#"{"n":2}"#);
-    let listed = depot.conflicts("k");
-    assert!(listed.iter().any(|loser| loser.contains("paid")), "{listed:?}");
+#[should_panic(expected = "the undelete shows")]
+fn a_saved_edit_stays_on_a_later_text_that_had_not_seen_it() {
+    check_like_no_deletion(EDIT_BESIDE_A_DARK_TEXT, "EXISTS k");
 }
 
 #[test]
-fn a_dark_cells_later_value_counts_as_having_seen_a_saved_one_which_ends_with_it() {
-    let mut depot = after_a_forced_undelete("a: HSET k f 1; merge; a: HSET k g 2; b: HSET k g 8; b: EXPIRE k 25");
-    assert_eq!(depot.run("HGET k g"), "8");
-    depot.clock_ms += 50_000;
-    assert_eq!(depot.run("HGET k g"), "nil");
+fn such_an_edit_shows_or_is_listed() {
+    let mut depot = after_a_forced_undelete(EDIT_BESIDE_A_DARK_TEXT);
+    let texts = [vec![depot.run("JSON.GET k")], depot.conflicts("k")].concat();
+    assert!(texts.iter().any(|text| text.contains("paid")), "{texts:?}");
+}
+
+/// The same known bug.
+#[test]
+#[should_panic(expected = "the undelete shows")]
+fn a_saved_value_outlives_a_later_one_that_had_not_seen_it() {
+    check_like_no_deletion("a: HSET k f 1; merge; a: HSET k g 2; b: HSET k g 8; b: EXPIRE k 25", "EXISTS k");
 }
 
 #[test]

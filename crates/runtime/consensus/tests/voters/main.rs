@@ -418,20 +418,28 @@ async fn a_follower_learns_to_wait_for_a_leader_that_has_become_slow_to_reach() 
     }
 }
 
-/// With that file it is a first start. See `journal/what-merges-define.md`.
+/// Whether the only voter forms a cluster once it has lost its volume.
+async fn forms_on_an_empty_volume(renews_first_start: bool) -> bool {
+    let mut cluster = Cluster::formed(1).await;
+    cluster.wipe(0).await;
+    (cluster.has_run, cluster.renews_first_start) = (true, renews_first_start);
+    let known = watch::Sender::new(None);
+    cluster.start_knowing(0, known.subscribe());
+    let mut committed = cluster.cell(0).committed();
+    let wait = Duration::from_secs(if renews_first_start { 60 } else { 10 });
+    matches!(tokio::time::timeout(wait, committed.wait_for(Option::is_some)).await, Ok(Ok(_)))
+}
+
 #[tokio::test]
-async fn a_voter_that_has_lost_its_volume_founds_a_cluster_only_if_first_start_is_copied_in_again() {
-    let forms = async |renews_first_start| {
-        let mut cluster = Cluster::formed(1).await;
-        cluster.wipe(0).await;
-        (cluster.has_run, cluster.renews_first_start) = (true, renews_first_start);
-        let known = watch::Sender::new(None);
-        cluster.start_knowing(0, known.subscribe());
-        let mut committed = cluster.cell(0).committed();
-        let wait = Duration::from_secs(if renews_first_start { 60 } else { 10 });
-        matches!(tokio::time::timeout(wait, committed.wait_for(Option::is_some)).await, Ok(Ok(_)))
-    };
-    assert_eq!(tokio::join!(forms(true), forms(false)), (true, false));
+async fn a_voter_that_has_lost_its_volume_founds_no_cluster() {
+    assert!(!forms_on_an_empty_volume(false).await);
+}
+
+/// A known bug: see `journal/bugs/known-28-a-renewed-first-start-founds-an-empty-cluster.md`.
+#[tokio::test]
+#[should_panic(expected = "an empty cluster has formed")]
+async fn nor_does_it_though_first_start_is_copied_in_again() {
+    assert!(!forms_on_an_empty_volume(true).await, "an empty cluster has formed");
 }
 
 #[tokio::test]

@@ -1,0 +1,10 @@
+# open-reports-12: a value that no depot has gets its tick
+
+**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/reports`.
+
+- **What happens.** A dark ship saves a form of 8 kB, and one bit of it goes bad on the disk. When the ship links, `MESH SENT` gives **1**, and `MESH UNSENT` is empty and `complete`. The depot has only a stand-in, and `GET` there gives `NOTREADY`.
+  So the clerk is told that the paper can go, just when it is the last copy. `WAIT 1 … CORE` rightly gives 0.
+  With `neighbour` the bad disk is a relay's. The ship that wrote the form still has it whole, and gives 1 too, while the convoy is dark and the depot lacks it.
+- **The promise.** `docs/sent.md:23` and `:27`: 1 means that each change is on a home's disk, and "It is never 1 early".
+- **Cause.** A stand-in crosses under the write's own dot, so the home confirms that dot. `core/replica/src/unsent/mod.rs:48` goes by dots alone. Nothing there looks at the cell's own lost values (`core/replica/src/lost.rs`), or hears of a home's.
+- **Script:** `a_value_that_no_depot_has_gets_its_tick.py`, and with `neighbour`.
