@@ -38,6 +38,7 @@ This page lists the key ones.
 
 ## Sync and links
 
+- [a-fair-queue](a-fair-queue.md): Why a moved shared tag collapsed, and what is left of that.
 - [journals-of-changes](journals-of-changes.md): A return is served from journals of dots, and not from digests.
 - [finding-removals](finding-removals.md): The receiver finds removals from a rateless sketch.
 - [differences-of-documents](differences-of-documents.md): Documents cross as differences, though the sender keeps no old versions.
@@ -68,6 +69,7 @@ This page lists the key ones.
 
 ## Locks, queues and messages
 
+- [origins-of-elements](origins-of-elements.md): What a popped element makes its client wait for.
 - [held-up-work](held-up-work.md): A write that is held up never wins over a later one.
 - [a-pledge-until-the-reply-has-left](a-pledge-until-the-reply-has-left.md): When a popped element counts as given.
 - [deciding-in-one-place](deciding-in-one-place.md): Linked depots decide each lock and pop in one place.

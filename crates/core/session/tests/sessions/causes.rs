@@ -776,15 +776,14 @@ fn a_script_does_not_wait_for_one_part_of_a_split_tag_to_catch_up_with_the_other
     assert_eq!(world.take(client), "1");
 }
 
-/// Only a list's element names its job. See `journal/what-merges-define.md`.
-#[test]
-fn an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag() {
+/// What a worker first reads of a job, once it has taken that job's id from a sorted set, a set or a stream.
+fn jobs_of_popped_ids(shares_tag: bool) -> [String; 3] {
     let queues = [
         ("ZADD queue 1 JOB", "ZPOPMIN queue"),
         ("SADD queue JOB", "SPOP queue"),
         ("XADD {queue}log * job JOB", "XREADGROUP GROUP workers one STREAMS {queue}log >"),
     ];
-    for ((push, pop), shares_tag) in queues.into_iter().cartesian_product([false, true]) {
+    queues.map(|(push, pop)| {
         let mut world = World::new();
         let homes @ [leader, other] = homes_in_order(&world, "queue");
         let apart = world.key_where(|key| {
@@ -797,6 +796,19 @@ fn an_id_in_a_set_or_stream_can_come_before_its_job_only_under_another_tag() {
         assert!(world.run_at(other, pop).contains(job));
         let read = format!("HGET {job} state");
         let first = read_before_sync(&mut world, (other, &read), &homes);
-        assert_eq!([first, world.run_at(other, &read)], [if shares_tag { "queued" } else { "nil" }, "queued"], "{pop}");
-    }
+        assert_eq!(world.run_at(other, &read), "queued", "{pop}");
+        first
+    })
+}
+
+#[test]
+fn an_id_in_a_set_or_stream_comes_after_its_job_of_the_same_tag() {
+    assert_eq!(jobs_of_popped_ids(true), ["queued"; 3]);
+}
+
+/// A known bug: see `journal/bugs/causes-1-jobs-that-a-pop-does-not-wait-for.md`.
+#[test]
+#[should_panic(expected = "the job of a popped id is missing")]
+fn so_it_does_after_a_job_of_another_tag() {
+    assert_eq!(jobs_of_popped_ids(false), ["queued"; 3], "the job of a popped id is missing");
 }
