@@ -11,6 +11,7 @@ A wait in which the cell was paused no longer lets it answer alone. Darkness sti
 
 **What failed.** At first such a reply waited past its deadline. A second tester then had redis-py time out and count an increment twice, at a cut-off leader that paused for 1.3 s.
 So at the deadline errors stand in for the held replies: `UNCERTAIN` for a write, which no stock client sends again, and `BEHIND` for a read.
+A third tester found that this passed over reads that had come through the router, such as `XLEN` behind `XADD`. Those are covered now. By the code, a read that runs as a task, such as `XREAD BLOCK`, is not.
 
 **Not chosen.** Beginning the wait anew would still have let a timer decide, and a link may take longer than that to come back.
 

@@ -103,7 +103,9 @@ impl World {
         let Some(mut runner) = is_wanted.then(|| self.take_runner(cell, task)).flatten() else { return false };
         let (now, waker, bug) = (self.clock(cell), self.cells[cell].surroundings.waker(task), planted::planted());
         let ((go, may_go), (stop, stopped)) = (channel(), channel());
+        let follow_writes = crate::versions::follower();
         let thread = std::thread::spawn(move || {
+            follow_writes();
             let mut stops = [Spot::InWrite, Spot::Unlocked].into_iter().peekable();
             planted::plant(bug);
             planted::watch(Some(Box::new(move |spot| {

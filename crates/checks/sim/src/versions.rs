@@ -4,10 +4,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Key, KeyDelta, Now, Position, Vector, probe};
 use cellmesh_replica::{Access, Notes, Positions, Replica};
+use parking_lot::Mutex;
 
 use crate::world::World;
 
@@ -19,7 +21,20 @@ type Standing = BTreeMap<(Blob, Blob), Vec<Dot>>;
 
 thread_local! {
     /// A replica writes while it is being opened, when it belongs to no world yet.
-    static STANDING: RefCell<BTreeMap<Blob, Standing>> = const { RefCell::new(BTreeMap::new()) };
+    static STANDING: RefCell<Arc<Mutex<BTreeMap<Blob, Standing>>>> = RefCell::default();
+}
+
+fn with_standing<T>(work: impl FnOnce(&mut BTreeMap<Blob, Standing>) -> T) -> T {
+    STANDING.with_borrow(|keys| work(&mut keys.lock()))
+}
+
+/// What another thread of this world calls, so that its writes are followed too.
+pub(crate) fn follower() -> impl FnOnce() + Send + use<> {
+    let keys = STANDING.with_borrow(Arc::clone);
+    || {
+        STANDING.set(keys);
+        cellmesh_replica::witness_writes(note_write);
+    }
 }
 
 /// Follows the writes of the calling thread's next world.
@@ -29,7 +44,7 @@ pub(crate) fn follow_writes() {
 }
 
 fn note_write(delta: &KeyDelta, dot: Dot, seen: &Vector) {
-    STANDING.with_borrow_mut(|keys| {
+    with_standing(|keys| {
         let standing = keys.entry(delta.key.clone()).or_default();
         if delta.whole {
             standing.values_mut().for_each(|dots| dots.retain(|dot| !seen.has(*dot)));
@@ -46,7 +61,7 @@ fn note_write(delta: &KeyDelta, dot: Dot, seen: &Vector) {
 /// Names a standing version that the key lacks, though its knowledge covers it.
 fn check(cell: &CellId, name: &Blob, key: &mut dyn Key) -> Option<String> {
     let seen = key.seen();
-    STANDING.with_borrow(|keys| {
+    with_standing(|keys| {
         keys.get(name)?.iter().find_map(|((unit, part), dots)| {
             let covered = Vec::from_iter(dots.iter().filter(|dot| seen.has(**dot)));
             let shown = (!covered.is_empty()).then(|| key.unit(unit)).flatten().map(|unit| unit.versions(part));
@@ -64,12 +79,12 @@ fn look(cell: &CellId, replica: &Replica, name: &Blob) {
 }
 
 fn names_where(is_wanted: impl Fn(Position) -> bool) -> Vec<Blob> {
-    STANDING.with_borrow(|keys| keys.keys().filter(|name| is_wanted(Position::of(name))).cloned().collect())
+    with_standing(|keys| keys.keys().filter(|name| is_wanted(Position::of(name))).cloned().collect())
 }
 
 /// The written keys take turns.
 fn name_in_turn(turn: usize) -> Option<Blob> {
-    STANDING.with_borrow(|keys| keys.keys().nth(turn.checked_rem(keys.len())?).cloned())
+    with_standing(|keys| keys.keys().nth(turn.checked_rem(keys.len())?).cloned())
 }
 
 impl World {

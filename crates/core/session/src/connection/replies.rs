@@ -279,7 +279,7 @@ impl Replies {
         join.write(parts, protocol, &mut self.bytes);
         self.errors.note(&self.bytes[before..]);
         claim.into_iter().for_each(|claim| self.unsent_claims.add(before..self.bytes.len(), claim));
-        self.unsaved.note(before..self.bytes.len(), basis);
+        self.unsaved.note_routed(before..self.bytes.len(), basis);
         self.unsaved.append(unsaved, self.bytes.len());
         self.bytes.extend_from_slice(&following);
     }

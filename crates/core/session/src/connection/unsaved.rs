@@ -22,7 +22,7 @@ pub(super) struct StandIns {
 impl StandIns {
     pub const STALLED: Self = Self { write: UNSAVED_WRITE, other: SLOW_DISK };
     pub const PAUSED: Self = Self {
-        write: "UNCERTAIN the write is saved, but this cell was paused and the next leader may lack it",
+        write: "UNCERTAIN this cell was paused, and the next leader may lack the write",
         other: "BEHIND this cell was paused, and the next leader may lack what the reply would show",
     };
     pub const FAILED: Self = Self {
@@ -59,8 +59,14 @@ impl Unsaved {
     #[inline]
     pub fn note(&mut self, replies: Range<usize>, basis: Basis) {
         if basis.lsn != Lsn::default() || basis.is_write {
-            self.0.push_back((replies, basis));
+            self.note_routed(replies, basis);
         }
+    }
+
+    /// A reply that has come through the router may show a write, though it waits for no place in the log.
+    #[inline]
+    pub fn note_routed(&mut self, replies: Range<usize>, basis: Basis) {
+        self.0.push_back((replies, basis));
     }
 
     /// Adds those of a buffer that has been copied to this offset.

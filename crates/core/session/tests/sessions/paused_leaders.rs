@@ -63,18 +63,36 @@ fn the_next_leader_shows_what_a_paused_one_confirms_when_it_goes_on() {
 
 #[test]
 fn one_that_finds_itself_cut_off_gives_errors_before_its_client_would_send_again() {
-    for pause in [SECOND * 13 / 10, SECOND * 8] {
+    let pipelines = [("INCR {t}k; PING; GET {t}k", "GET {t}k"), ("XADD {t}k * f 1; PING; XLEN {t}k", "XLEN {t}k")];
+    for (pause, (pipeline, read)) in iproduct!([SECOND * 13 / 10, SECOND * 8], pipelines) {
         let mut world = World::meshed(3);
         let old = leader_among(&mut world, &CORES, "{t}k");
         let client = world.connect_to_cluster_port(old);
+        assert!(!world.run(client, "XADD {t}other * f 1").starts_with('-'));
+        pass(&mut world, SECOND);
         world.cut(old, &others(old));
-        world.send(client, "INCR {t}k; PING; GET {t}k");
+        world.send(client, pipeline);
         world.pass(STEP * 4);
         world.pause(old, pause);
         world.pass(pause.max(SECOND * 26 / 10) + SECOND / 4);
-        assert_eq!(world.take(client), "-UNCERTAIN; PONG; -BEHIND");
-        assert_eq!(world.run_at(old, "GET {t}k"), "1");
+        assert_eq!(world.take(client), "-UNCERTAIN; PONG; -BEHIND", "{pipeline}, {pause:?}");
+        assert_eq!(world.run_at(old, read), "1");
     }
+}
+
+#[test]
+fn one_that_reaches_its_homes_again_within_the_wait_confirms_the_write() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{t}k");
+    pass(&mut world, SECOND);
+    let client = world.connect_to_cluster_port(old);
+    [TaskKind::Send, TaskKind::Route].into_iter().for_each(|kind| world.hold(old, kind, true));
+    world.send(client, "INCR {t}k");
+    world.pass(STEP * 4);
+    world.pause(old, SECOND * 13 / 10);
+    [TaskKind::Send, TaskKind::Route].into_iter().for_each(|kind| world.hold(old, kind, false));
+    assert_eq!(world.receive(client, 1), "1");
+    assert_eq!(read_at(&mut world, &CORES, "GET {t}k"), "1");
 }
 
 /// A leader is killed that alone has a write, and the next sets and deletes its key. Returns what the key holds once the first is back.
