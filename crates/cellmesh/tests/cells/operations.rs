@@ -336,7 +336,8 @@ async fn a_retired_cell_is_shut_out_by_link_and_by_courier_and_opens_no_other_fi
     cluster
         .wait_until("the refusal", || cluster.log("field-1").is_ok_and(|log| log.contains("field-1 is retired")))
         .await?;
-    cluster.run("field-1", "SET planted 1").await?;
+    // It had stopped taking writes for its retirement, and takes them again once it has heard of that.
+    run_when_ready(&cluster, "field-1", "SET planted 1").await?;
     courier(&cluster, "field-1", &["pack", &stolen]).await?;
     assert!(refusal("core-1", &stolen).await?.contains("field-1 is retired"));
     assert_eq!(cluster.run("core-1", "EXISTS planted").await?, "0");
