@@ -182,6 +182,21 @@ fn nothing_is_confirmed_while_the_disk_is_full() {
 }
 
 #[test]
+fn nothing_is_sent_again_to_a_disk_that_is_too_full_for_removals() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cells[1].disk.set_fault(Fault::Full);
+    assert!(net.cells[1].replica.prepare_log().is_err());
+    net.set(0, "key", b"value");
+    net.run(Duration::from_secs(200));
+    assert_eq!((net.counters(0, 1).frames_rejected, net.cells[0].budget.repair_count()), (0, 0));
+    net.cells[1].disk.set_fault(Fault::None);
+    net.cells[1].replica.prepare_log().expect("there is room again");
+    net.catch_up();
+}
+
+#[test]
 fn a_failed_disk_sends_a_burst_that_outran_history() {
     for fault in [Fault::FailingSync, Fault::Full] {
         let mut net = Net::new(3, 10_000);
