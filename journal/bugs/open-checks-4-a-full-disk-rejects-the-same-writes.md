@@ -1,4 +1,4 @@
-# A full disk rejected the same writes again and again
+# open-checks-4: a full disk rejects the same writes again and again
 
 **Found by** the simulator's tests in CI, before any release had it.
 
