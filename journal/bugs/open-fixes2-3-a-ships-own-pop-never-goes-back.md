@@ -17,3 +17,5 @@
 **Cost, and what is left.** As in 0.8.0, such a pop loses its elements if its connection breaks or its cell stops before the reply has left.
 
 **Test.** `one_winner::unsent::a_ships_own_pop_reaches_…` in `sessions`. It replaces the ship's half of the test of own pops.
+
+**Marked test.** Eight of the first 60 seeds of the play of jobs lose jobs this way, and `seeds/jobs.rs` lists them. With such pops left out of the count, for one run, all 60 passed. The checker itself still counts them.
