@@ -26,7 +26,7 @@ These are threads of the whole host that waited for a processor, on average.
 **The rest is the cell's own bursts.** A mean of a quarter idle hides moments in which dozens of threads are runnable. At depots with many cold reads, about 40 reader threads ran for 0.2 to 0.6 s a second and waited for 1.5 to 2.1 s, more than all other threads together.
 Depots with few cold reads and a sound host waited 0.2 s in all. So the cure is fewer reader threads, and less work.
 
-**The hosts set the tail.** In the first run, two depots lost a fifth and a third of their time, and 0.3 to 1.5% of all requests were refused. Depots that lost none used 2.3 to 2.5 processors, where the mean was 3.5.
+**The hosts set the tail.** In the first run, at least two depots lost a fifth and a third of their time, and 0.3 to 1.5% of all requests were refused. Depots that lost none used 2.3 to 2.5 processors, where the mean was 3.5.
 
 ## Not done
 

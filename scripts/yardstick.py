@@ -3,8 +3,8 @@
 
     yardstick.py FOLDER PROGRAM [STORM OPTION…]
 
-Runs the calm of `cellmesh storm` on this machine, with PROGRAM as the cells. It prints the depots' processor time for each
-kind of thread, and then the whole. Options replace those below, such as `--core 20 --rate 10000`.
+Runs the calm of `cellmesh storm` on this machine, with PROGRAM as the cells. It prints the depots' processor time for
+each kind of thread, and then the whole. Options replace those below, such as `--core 20 --rate 10000`.
 A FOLDER keeps its stored keys for the next run with the same sizes. Use a new one for each way of storing them.
 
 $STORM names another program to make the load, so that two builds get the same. $PROFILE names a file for a profile by
@@ -92,7 +92,9 @@ def main(folder: Path, program: str, changes: list[str]) -> int:
             process.terminate()
     report = json.loads((folder / "1.json").read_text())
     calm = report["loads"][0]
-    answered = calm["per_second_at_each_core_cell"] * len(pids) * seconds * (1 - calm["refused"] / calm["core"]["count"])
+    answered = (
+        calm["per_second_at_each_core_cell"] * len(pids) * seconds * (1 - calm["refused"] / calm["core"]["count"])
+    )
     ran, waited, turns = Counter[str](), Counter[str](), Counter[str]()
     for (thread, kind), figures in last.items():
         for total, now, before in zip((ran, waited, turns), figures, first.get((thread, kind), [0] * 3), strict=True):
