@@ -1,18 +1,21 @@
 # open-outside-1: after a late mount, a dark ship answers without its own saved writes
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/outside`.
+**Fixed. Found by** a model, as tester, on 0.8.0.
 
-**What happens.** The volume has root's `lost+found`, as a new ext4 one does, and the cell is not root. A ship boots in port before the mount, and sails. It does not start again on the volume.
-After a clean stop (exit 0) and a start, a counter that it had answered as 111 reads nil, and 0 of 100 keys that it wrote in the dark exist. It takes writes on top of that: `INCRBY 1000` gave 1000.
-All comes back once it links. A temporary folder that is too small for a copy of the log does the same (argument `small`).
+**Showed as** a counter of 111 that read nil after a clean restart in the dark, and 0 of 100 keys. The volume had root's `lost+found`, and the cell was not root. A ship that had booted in the dark never took the volume up.
+A temporary folder that was too small did the same.
 
-If it boots in the dark, it stays on the empty folder beneath, and gives `NOTREADY` for its keys until somebody restarts it. The log's reason, that the files are newer than the start, is false.
+**Cause.** The cell could not open the volume, and counted the unreadable folder as newer than its start. It then took the volume for one that would be refilled, and left out of the handover what the core had confirmed.
+The volume was sound and lacked that, so the handover could not be merged.
 
-**Promise.** Guarantees 4 and 5. `docs/storage.md`: it starts again on its own data, and "merges a handover before it serves a range".
+**Fix.** One function says which entries of a data folder are the cell's, and leaves out `lost+found` and whatever else it may not read. If a field cell still cannot open a store that it finds, the handover has all its data, and so merges on any disk.
 
-**Cause.** `server/src/displaced/mod.rs:272` counts an unreadable entry as a new one, and `server/src/archive.rs:154` fails on it. `mod.rs:238` and `:247` then take the volume for one that will be refilled, and leave out of the handover what the core has confirmed.
-The volume is sound and lacks that, so the handover cannot be merged. `mod.rs:104` serves a range after a try that has failed. Any failure to open the other folder leads there.
+| other option | why not |
+| --- | --- |
+| Keep a range shut until its handover has merged | A dark ship would refuse keys that it holds. |
+| Always hand everything over, and never open the other folder | That is simpler, but the folder may be another cell's or never filled, and a handover is written whole about once a second. |
+| Refuse to start on a `data/` that was a mount point last time | The cell's folder may be read-only, and a new disk looks the same. |
 
-**Source.** mke2fs makes `lost+found` with mode 0700, for root. `backup` skips it, and `sync_tree` what it may not read. A `chown -R` of the mounted volume hides the fault.
+**Cost.** Such a handover is as large as the cell's data. While the other store is still being copied, it is written only at the stop.
 
-**Scripts.** `a_late_volume_with_lost_and_found_hides_a_ships_own_writes.py`, `a_late_volume_with_lost_and_found_is_never_taken_up.py`
+**Tests.** `displaced::so_does_one_with_folders_that_the_cell_may_not_read_…` and `a_volume_that_a_dark_ship_has_no_room_to_look_at_…` in `cells`, and the two scripts `a_late_volume_…` in `tests/finds/outside`.

@@ -1,13 +1,11 @@
 # open-outside-2: with no writable temporary folder, a late mount hides saved writes
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/outside`.
+**Fixed. Found by** a model, as tester, on 0.8.0.
 
-**What happens.** The cell serves on for as long as it runs, and writes no handover and no trace, although the volume is writable. SIGTERM ends it with 1 and an error that names the folder. After the next start, 0 of 100 saved writes reach the depot. They lie beneath the mount.
+**Showed as** 0 of 100 saved writes reaching the depot after a late mount and a clean restart. The cell had written no handover, although the volume was writable.
 
-**Promise.** Guarantee 1, and the table in `docs/storage.md`. No page says that `serve` needs a temporary folder. The shipped unit and pods have one; a read-only root need not.
+**Cause.** Each handover first made a folder in `$TMPDIR`, also where it read no other data. So did the start that follows a trace.
 
-**Cause.** `server/src/displaced/mod.rs:234` needs `tempdir()` before anything else, also where it opens no archive. So does `handover.rs:103`, whose caller then deletes the trace.
+**Fix.** The room for reading another folder lies in the data folder that the cell has opened, and is made only when there is a store to read. A running cell needs no temporary folder.
 
-**Source.** `tempfile::tempdir` uses only `$TMPDIR` or `/tmp`.
-
-**Script.** `without_a_temporary_folder_a_late_mount_hides_saved_writes.py`
+**Tests.** Those of [outside-1](open-outside-1-a-late-mount-hides-a-ships-writes.md), and `tests/finds/outside/without_a_temporary_folder_a_late_mount_hides_saved_writes.py`.

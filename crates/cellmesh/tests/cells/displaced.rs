@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -88,6 +88,50 @@ async fn so_does_one_that_comes_with_the_whole_folder() -> Result<()> {
     fs::rename(&whole, &home)?;
     cluster.wait_for_reply(SHIP, "GET crates", "11").await?;
     all_arrives(&cluster, &volume, "11").await
+}
+
+/// Starts the ship with no privileges and no temporary folder. The core gets 100 from it, and it adds 10 in the dark.
+async fn write_unprivileged_in_the_wrong_folder(cluster: &Cluster) -> Result<()> {
+    let mut command = Command::new("unshare");
+    command.args(["--map-user=1", "--map-group=1", PROGRAM]).env("TMPDIR", cluster.folder("missing"));
+    cluster.spawn_through(SHIP, command)?;
+    cluster.wait_until_caught_up().await?;
+    run_when_ready(cluster, SHIP, "INCRBY crates 100").await?;
+    cluster.wait_for_reply("core-1", "GET crates", "100").await?;
+    write_in_the_wrong_folder(cluster).await
+}
+
+fn link_data_to(cluster: &Cluster, volume: &Path) -> Result<()> {
+    let data = cluster.folder(SHIP).join("data");
+    cluster.pause(SHIP)?;
+    fs::rename(&data, cluster.folder("beneath"))?;
+    symlink(volume, &data)?;
+    cluster.resume(SHIP)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_with_folders_that_the_cell_may_not_read_and_with_no_temporary_folder() -> Result<()> {
+    let (cluster, volume) = ship_with_a_volume().await?;
+    let foreign = ["lost+found", "quotas"].map(|name| volume.join(name));
+    foreign.iter().try_for_each(|folder| fs::DirBuilder::new().mode(0o000).create(folder))?;
+    write_unprivileged_in_the_wrong_folder(&cluster).await?;
+    link_data_to(&cluster, &volume)?;
+    cluster.wait_for_reply(SHIP, "GET crates", "111").await?;
+    all_arrives(&cluster, &volume, "111").await?;
+    Ok(foreign.iter().try_for_each(fs::remove_dir)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_a_dark_ship_has_no_room_to_look_at_gets_all_of_its_writes() -> Result<()> {
+    let (cluster, volume) = ship_with_a_volume().await?;
+    write_unprivileged_in_the_wrong_folder(&cluster).await?;
+    fs::write(cluster.folder(SHIP).join("data/other-data.scratch"), "no folder can be made here")?;
+    link_data_to(&cluster, &volume)?;
+    wait_for_status(&cluster, "data_displaced", true.into()).await?;
+    ensure!(cluster.stop(SHIP).await?.success());
+    cluster.serve(SHIP).await?;
+    assert_eq!(run_when_ready(&cluster, SHIP, "GET crates").await?, "111");
+    all_arrives(&cluster, &volume, "111").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

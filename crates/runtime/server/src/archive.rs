@@ -1,9 +1,9 @@
 //! Reads a data folder that no cell runs on, such as a backup's, and leaves it as it is.
 
-use std::fs;
 use std::ops::ControlFlow;
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Key, Knowledge, Now, Position, RING, Spans, Vector, without};
@@ -15,6 +15,8 @@ use cellmesh_resp::Reply;
 use cellmesh_session::stretch_of_pattern;
 use cellmesh_types::{Command, glob_matches};
 use itertools::Itertools;
+use rustix::fs::{Access as Rights, access};
+use rustix::io::Errno;
 
 /// The data of a cell as of one moment.
 pub struct Archive {
@@ -28,7 +30,7 @@ impl Archive {
     /// Opens the data as of this Unix time in milliseconds by its machine's clock, which its cell may have corrected.
     /// `scratch` is an empty folder that must outlast it.
     pub fn open(data: &Path, scratch: &Path, unix_ms: u64) -> Result<Self> {
-        shadow(&data.canonicalize()?, scratch)?;
+        shadow(own_entries(&data.canonicalize()?)?, scratch)?;
         let mut config = Config::default();
         config.large_keys.derive = Some(cellmesh_types::derive);
         let disk = Disk::open(scratch, &config, &StoreConfig::default(), Actor::from_random(rand::random()))?;
@@ -200,19 +202,30 @@ pub(crate) fn read_command(arguments: &[&[u8]]) -> Result<&'static Command> {
     Command::find(arguments[0]).filter(|command| !command.is_write).context("that is no read")
 }
 
-/// Copies a folder, but only links to the store's large files, which are never written again.
-fn shadow(from: &Path, to: &Path) -> Result<()> {
-    for entry in fs::read_dir(from)? {
-        let (source, target) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(folder)?.map_ok(|entry| entry.path()).collect()
+}
+
+/// What a cell has put in a data folder. A volume also has its file system's `lost+found`, and may have other users' files.
+pub(crate) fn own_entries(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_vital = |path: &Path| path.ends_with("store") || path.ends_with("log");
+    let is_foreign = |path: &Path| path.ends_with("lost+found") || access(path, Rights::READ_OK) == Err(Errno::ACCESS);
+    Ok(entries(data)?.into_iter().filter(|path| is_vital(path) || !is_foreign(path)).collect())
+}
+
+/// Copies files and folders, but only links to the store's large files, which are never written again.
+fn shadow(sources: Vec<PathBuf>, to: &Path) -> Result<()> {
+    for source in sources {
+        let target = to.join(source.file_name().context("an entry of a folder has a name")?);
         if source.ends_with(SPARES) {
             // Mending a file would write through its link.
         } else if source.is_dir() {
             fs::create_dir(&target)?;
-            shadow(&source, &target)?;
+            shadow(entries(&source)?, &target)?;
         } else if source.extension().is_some_and(|extension| extension == "sst" || extension == "blob") {
             symlink(&source, &target)?;
         } else {
-            std::io::copy(&mut fs::File::open(&source)?, &mut fs::File::create(&target)?)?;
+            io::copy(&mut fs::File::open(&source)?, &mut fs::File::create(&target)?)?;
         }
     }
     Ok(())

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::Archive;
+use super::other_data::OtherData;
 use crate::control::{Intake, State};
 
 const EXTENSION: &str = "handover";
@@ -85,8 +85,9 @@ impl Handovers {
 
     /// Brings the handovers of killed runs up to date, or says where their last writes lie.
     pub fn follow_traces(&self, data: &Path) -> Result<()> {
+        OtherData::clear(data)?;
         for path in within(data, TRACE_EXTENSION)? {
-            if let Err(error) = self.follow(&path) {
+            if let Err(error) = self.follow(&path, data) {
                 tracing::error!(
                     cause = format!("{error:#}"),
                     "this cell was killed while it ran on another folder, which may have writes of its last seconds \
@@ -98,13 +99,13 @@ impl Handovers {
         Ok(())
     }
 
-    fn follow(&self, trace: &Path) -> Result<()> {
+    fn follow(&self, trace: &Path, data: &Path) -> Result<()> {
         let Trace { folder: (folder, inode), theirs } = postcard::from_bytes(&fs::read(trace)?)?;
-        let (folder, scratch) = (Path::new(&folder), tempfile::tempdir()?);
+        let folder = Path::new(&folder);
         let is_there = folder.metadata().is_ok_and(|about| about.ino() == inode);
         let is_this_one = trace.file_name().is_some_and(|name| folder.join(name).exists());
         ensure!(is_there && !is_this_one, "it was {}, and is gone or lies beneath a mount", folder.display());
-        let archive = Archive::open(folder, scratch.path(), 0).with_context(|| folder.display().to_string())?;
+        let OtherData { archive, .. } = &OtherData::open(folder, data).with_context(|| folder.display().to_string())?;
         ensure!(archive.is_of(&self.cell, None)?, "{} now has the data of another cell", folder.display());
         self.write_from(archive.replica(), &trace.with_extension(EXTENSION), &theirs)
     }

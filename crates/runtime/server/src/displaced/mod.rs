@@ -4,6 +4,7 @@
 //! [handover] there, which it renews as it takes writes and as it ends. If that one is its own data, which it had only missed at its start, it starts again at once.
 
 mod handover;
+mod other_data;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -21,6 +22,8 @@ use walkdir::WalkDir;
 
 use self::handover::Handovers;
 pub(crate) use self::handover::has_handovers;
+use self::other_data::OtherData;
+use crate::archive::own_entries;
 use crate::control::Intake;
 use crate::{Archive, MeshHandle, Syncer, unsent};
 
@@ -228,24 +231,33 @@ impl Displacement {
             && self.intake.storage.replica().latest(&RING).0.covers_all(&archive.knowledge()))
     }
 
-    /// A folder that has no sound store will be refilled, so it needs only what no other cell has.
-    fn hand_over_to(&self, next: &Pinned, occasion: Occasion) -> Result<()> {
-        let must_be_sound = occasion == Occasion::Restart;
-        let (_turn, scratch) = (self.handed.lock(), tempfile::tempdir()?);
-        let found = self.folder.is_data_displaced() && has_store(next);
-        let archive = match found.then(|| Archive::open(next, scratch.path(), 0)).transpose() {
-            Err(error) if must_be_sound => return Err(error),
-            opened => opened.unwrap_or_default(),
-        };
-        let theirs = match archive {
-            Some(archive) => {
-                let own_map = self.intake.view.borrow().map.clone();
+    /// What a handover to this folder leaves out. One that has no store will be refilled, so it needs only what no other cell has.
+    fn base_for(&self, next: &Pinned, occasion: Occasion) -> Result<Knowledge> {
+        if !self.folder.is_data_displaced() || !has_store(next) {
+            return self.confirmed();
+        }
+        let (must_be_sound, own_map) = (occasion == Occasion::Restart, self.intake.view.borrow().map.clone());
+        match OtherData::open(next, &self.folder.data_path()) {
+            Ok(OtherData { ref archive, .. }) => {
                 ensure!(archive.is_of(&self.cell, own_map.as_deref())?, "it has the data of another cell or cluster");
-                ensure!(!must_be_sound || !self.would_only_lose(&archive)?, "it was never filled, and has nothing new");
-                archive.knowledge()
+                ensure!(!must_be_sound || !self.would_only_lose(archive)?, "it was never filled, and has nothing new");
+                Ok(archive.knowledge())
             }
-            None => self.confirmed()?,
-        };
+            Err(error) if must_be_sound => Err(error),
+            // A field cell may serve from it in the dark, so it gets all. But a copy that is under way needs its room.
+            Err(_)
+                if own_map.is_some_and(|map| map.cell(&self.cell).is_some_and(|own| !own.is_core()))
+                    && (occasion == Occasion::Stop || is_unchanged_since(&next.join("store"), self.started)) =>
+            {
+                Ok(Knowledge::default())
+            }
+            Err(_) => self.confirmed(),
+        }
+    }
+
+    fn hand_over_to(&self, next: &Pinned, occasion: Occasion) -> Result<()> {
+        let _turn = self.handed.lock();
+        let theirs = self.base_for(next, occasion)?;
         if occasion != Occasion::Stop && self.folder.is_data_displaced() {
             Handovers::leave_trace(&self.folder.data_path(), next, theirs.clone())?;
         }
@@ -266,8 +278,7 @@ fn is_unchanged_since(folder: &Path, time: SystemTime) -> bool {
     let is_older = |about: std::fs::Metadata| {
         about.is_dir() || UNIX_EPOCH + Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32) < time
     };
-    WalkDir::new(folder)
-        .min_depth(1)
-        .into_iter()
-        .all(|entry| entry.and_then(|entry| entry.metadata()).is_ok_and(is_older))
+    let is_unchanged =
+        |path| WalkDir::new(path).into_iter().all(|entry| entry.and_then(|it| it.metadata()).is_ok_and(is_older));
+    own_entries(folder).is_ok_and(|paths| paths.into_iter().all(is_unchanged))
 }
