@@ -70,6 +70,7 @@ This page lists the key ones.
 ## Locks, queues and messages
 
 - [origins-of-elements](origins-of-elements.md): What a popped element makes its client wait for.
+- [input-after-a-standstill](input-after-a-standstill.md): A write that its client has given up never starts.
 - [held-up-work](held-up-work.md): A write that is held up never wins over a later one.
 - [a-pledge-until-the-reply-has-left](a-pledge-until-the-reply-has-left.md): When a popped element counts as given.
 - [deciding-in-one-place](deciding-in-one-place.md): Linked depots decide each lock and pop in one place.

@@ -1,10 +1,11 @@
 # open-clients-4: a write that a TLS client gave up runs at a paused cell
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/clients`.
+**Fixed. Found by** a model, as tester, on 0.8.0.
 
-redis-py's asyncio client sends `INCR` over TLS to a depot that is paused for 6 s. It hangs up after 5 s and sends it again. Both run: 24 of 24.
-On the plain port it counts once. So it does over TLS for the plain client, which sends no `close_notify`.
+**Showed as** 24 of 24 increments counting twice. redis-py's asyncio client sent `INCR` over TLS to a depot that was paused for 6 s, hung up after 5 s and sent it again.
 
-**Breaks** P26, and `clients.md`: "Nor does one that has waited 4 s for redis-py … as at a paused cell." It is not X26: the write had not begun.
-**Cause.** `runtime/server/src/clients/client.rs:136` and `:172` date the request by the kernel's last data, which is the `close_notify`. go-redis should meet it too (not run).
-**Script.** `a_write_that_a_tls_client_gave_up_runs_at_a_paused_cell.py`.
+**Cause.** The request was dated by the kernel's last data, which was the client's `close_notify`. And the cell met that goodbye only in the read after the request had run.
+
+**Fix.** [Input is dated by its oldest byte](../input-after-a-standstill.md), and TLS reports a goodbye that it has met behind unread requests.
+
+**Tests.** `clients::giving_up` in `cells`, and `tests/finds/clients/a_write_that_a_tls_client_gave_up_runs_at_a_paused_cell.py`.

@@ -1,10 +1,12 @@
 # open-record-7: a long pipeline runs at a paused cell after its client has hung up
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/record`.
+**Fixed. Found by** a model, as tester, on 0.8.0.
 
-A depot is paused for 7 s. Only then does redis-py, on its defaults, send 6,000 `INCR`s. It hangs up after 5 s and sends them again. Some 300 to 600 count twice, in 4 of 4 rounds. With 600, or in `MULTI`: none.
-X26 covers a pause after a write. `clients.md` promises that these never start.
+**Showed as** 300 to 600 of 6,000 increments counting twice, in 4 of 4 rounds. redis-py had sent them to a depot that was paused for 7 s, hung up after 5 s and sent them again.
 
-**Cause.** The hang-up is stuck behind bytes that the full socket has not taken. The cell dates its input after reading it, when the rest has just come (`../runtime/server/src/clients/client.rs:169`). Only loopback was tried.
+**Cause.** The hang-up was stuck behind bytes that the full socket had not taken. The cell dated its input after reading it, when the rest had just come.
+Dating it rightly would not have been enough: the first refusals started the connection's clock again, so the rest counted as new.
 
-`a_long_pipeline_runs_at_a_paused_cell_after_its_client_has_hung_up.py`
+**Fix and cost.** See [input after a standstill](../input-after-a-standstill.md).
+
+**Tests.** `late_input` in `sessions`, `clients::giving_up` in `cells`, and `tests/finds/record/a_long_pipeline_runs_at_a_paused_cell_after_its_client_has_hung_up.py`.

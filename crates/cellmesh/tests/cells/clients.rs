@@ -1,5 +1,6 @@
 //! The client port of a real cell: TLS, notifications, and clients that misbehave.
 
+mod giving_up;
 mod signing_in;
 
 use std::fs;

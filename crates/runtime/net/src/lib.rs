@@ -55,5 +55,5 @@ pub use loan::Loan;
 pub use lobby::Lobby;
 pub use names::{Names, Working};
 pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
-pub use tcp_info::{quiet_time_before_close, time_since_last_data};
+pub use tcp_info::{quiet_time_before_close, received_data};
 pub use tls::crypto_provider;

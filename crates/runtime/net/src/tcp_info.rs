@@ -56,7 +56,7 @@ pub fn quiet_time_before_close(socket: &impl AsFd) -> io::Result<Duration> {
     TcpInfo::of(socket).map(|info| info.since_last_data.saturating_sub(info.since_last_packet))
 }
 
-/// How long ago the kernel last received data on this connection.
-pub fn time_since_last_data(socket: &impl AsFd) -> io::Result<Duration> {
-    TcpInfo::of(socket).map(|info| info.since_last_data)
+/// How long ago the kernel last received data on this connection, and in how many packets it has in all. That wraps around.
+pub fn received_data(socket: &impl AsFd) -> io::Result<(Duration, u32)> {
+    TcpInfo::of(socket).map(|info| (info.since_last_data, info.received_segments))
 }

@@ -107,6 +107,11 @@ impl Admission {
         self.unread_since = has_more.then(|| self.unread_since.unwrap_or(now));
     }
 
+    /// Whether the socket had more when it was last read.
+    pub(super) fn has_unread(&self) -> bool {
+        self.unread_since.is_some()
+    }
+
     /// Refuses all that has arrived and not started.
     #[cold]
     pub(super) fn shed(&mut self) {

@@ -52,6 +52,8 @@ pub(crate) struct Deadline {
     pub(super) times_each_reply: bool,
     /// For a client that is known to send a write again, the wait after which none of its writes may start.
     pub(super) patience: Option<Duration>,
+    /// While the rest of a pipeline that has outlasted that is refused, since when the client had waited.
+    pub(super) late_since: Option<Duration>,
     /// Whether a command has shown what the client may be.
     has_spoken: bool,
     /// Since when some request has been unanswered, and no reply has been made.
@@ -276,10 +278,16 @@ impl Deadline {
         self.next_alarm(output, now).map(|(_, at)| at.min(looks_at).max(now))
     }
 
-    /// When the oldest run of the clock began, and when it rings next.
+    /// When the oldest run of the clock began, if any is under way.
+    #[inline]
+    pub(super) fn owed_since(&self, unsaved_since: Option<Duration>, now: Duration) -> Option<Duration> {
+        self.since.map(|_| self.began_at(now)).into_iter().chain(unsaved_since).min()
+    }
+
+    /// That, and when it rings next.
     #[inline]
     fn next_alarm(&self, output: Output, now: Duration) -> Option<(Duration, Duration)> {
-        let began_at = self.since.map(|_| self.began_at(now)).into_iter().chain(output.unsaved_since).min()?;
+        let began_at = self.owed_since(output.unsaved_since, now)?;
         let run_out = self.run_out.filter(|run_out| run_out.began_at == began_at);
         Some((began_at, run_out.map_or(began_at + self.wait_max, |run_out| run_out.gives_up_at)))
     }

@@ -105,7 +105,7 @@ impl Session {
 
     /// The uptime from which on a write is too late, since its client would send it again.
     pub fn resends_at(&self) -> Option<Duration> {
-        self.deadline.patience.map(|patience| self.waited_since + patience)
+        self.deadline.patience.map(|patience| self.deadline.late_since.unwrap_or(self.waited_since) + patience)
     }
 
     /// The commands behind one that cannot run at once have been waiting too.

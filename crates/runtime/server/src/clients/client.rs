@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -9,14 +10,14 @@ use cellmesh_crdt::Now;
 use cellmesh_session::Connection;
 use mio::event::Event;
 
+use super::arrivals::{Arrivals, NOTABLE_WAIT};
+use super::pulse::{BEAT, Pulse};
 use super::socket::Socket;
 use crate::workers::{Duty, Rank, Timer, Wait};
 
 /// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
 /// reply its input is thrown away for this long, unless it closes first.
 const CLOSING_TIME: Duration = Duration::from_secs(2);
-/// A shorter wait in the socket is not worth asking the kernel about.
-const NOTABLE_WAIT: Duration = Duration::from_millis(20);
 /// The most reads of one turn, while the cell reads ahead. They must bring more than a turn can run.
 const READS_AHEAD_MAX: usize = 32;
 
@@ -36,8 +37,10 @@ pub(super) struct Client {
     timer: Timer,
     /// Set once the last reply has gone.
     closes_at: Option<Duration>,
-    /// When it was last sent anything.
-    answered_at: Duration,
+    arrivals: Arrivals,
+    pulse: Arc<Pulse>,
+    /// When it last had a turn, or could send.
+    served_at: Duration,
 }
 
 impl Duty for Client {
@@ -74,6 +77,7 @@ impl Duty for Client {
     }
 
     fn send(&mut self, now: Now) -> Option<Wait> {
+        self.follow_pulse(now);
         let must_poll = self.unless_broken(|client| client.write(now));
         if self.connection.is_dismissed() {
             return None;
@@ -96,9 +100,8 @@ impl Drop for Client {
 }
 
 impl Client {
-    pub fn new(socket: Socket, connection: Connection) -> Self {
-        let (is_readable, is_writable, has_hung_up, has_just_hung_up, timer, closes_at, answered_at) =
-            Default::default();
+    pub fn new(socket: Socket, connection: Connection, pulse: Arc<Pulse>) -> Self {
+        let (is_readable, is_writable, has_hung_up, has_just_hung_up, timer, closes_at, arrivals) = Default::default();
         Self {
             socket,
             connection,
@@ -109,12 +112,15 @@ impl Client {
             is_broken: false,
             timer,
             closes_at,
-            answered_at,
+            arrivals,
+            pulse,
+            served_at: Duration::ZERO,
         }
     }
 
     /// Reads, and hands on what has come.
     fn serve(&mut self, turn: Turn, buffer: &mut [u8], waker: &Waker, now: Now) {
+        self.follow_pulse(now);
         let count = self.unless_broken(|client| client.take_input(buffer, now));
         self.timer.set(turn(&mut self.connection, &buffer[..count], waker, now), now.uptime);
     }
@@ -156,26 +162,48 @@ impl Client {
 
     fn read(&mut self, buffer: &mut [u8], now: Now) -> io::Result<usize> {
         let bytes_max = buffer.len().min(self.connection.read_bytes_max());
+        let arrived_at = self.date_input(now)?;
         let count = unless_blocked(self.socket.read(&mut buffer[..bytes_max]))?;
         match count {
             None => self.is_readable = false,
             Some(0) => self.connection.handle_end(),
             Some(count) => {
                 self.is_readable = count == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
-                self.date_input(now)?;
+                arrived_at.inspect(|at| self.connection.note_arrival(*at));
+                if self.socket.has_met_end {
+                    self.connection.handle_hang_up(Duration::ZERO);
+                }
             }
         }
+        self.arrivals.note_read(count.unwrap_or(0), self.is_readable, now.uptime);
         Ok(count.unwrap_or(0))
     }
 
     /// A cell that is paused or has no processor to spare reads a request long after its client began to wait.
-    fn date_input(&mut self, now: Now) -> io::Result<()> {
-        let unanswered = now.uptime.saturating_sub(self.answered_at);
-        if unanswered >= NOTABLE_WAIT {
-            let waited = cellmesh_net::time_since_last_data(&self.socket.stream)?.min(unanswered);
-            (waited >= NOTABLE_WAIT).then(|| self.connection.note_arrival(now.uptime - waited));
+    fn date_input(&mut self, now: Now) -> io::Result<Option<Duration>> {
+        if now.uptime < self.arrivals.answered_at + NOTABLE_WAIT {
+            return Ok(None);
         }
-        Ok(())
+        let received = cellmesh_net::received_data(&self.socket.stream)?;
+        let (arrived_at, has_stood) = self.arrivals.date(received, self.pulse.last_standstill(now.uptime), now.uptime);
+        if has_stood {
+            self.connection.note_standstill(true, now);
+        }
+        Ok(Some(arrived_at).filter(|at| *at + NOTABLE_WAIT <= now.uptime))
+    }
+
+    /// Tells the connection of a standstill that has caught it in the middle of a pipeline.
+    #[inline]
+    fn follow_pulse(&mut self, now: Now) {
+        let served_at = std::mem::replace(&mut self.served_at, now.uptime);
+        if now.uptime >= served_at + BEAT
+            && (self.arrivals.has_left_input() || self.connection.is_awaited(now))
+            && self.pulse.last_standstill(now.uptime).is_some_and(|it| served_at + BEAT <= it.end)
+        {
+            // The event that tells of new bytes may come only after the replies have left.
+            let has_unread = self.is_readable || self.socket.stream.peek(&mut [0]).is_ok_and(|count| count > 0);
+            self.connection.note_standstill(has_unread, now);
+        }
     }
 
     /// Ends a finished connection. Returns whether its socket can be closed.
@@ -200,7 +228,7 @@ impl Client {
                 Some(0) if !output.is_empty() => return Err(ErrorKind::WriteZero.into()),
                 Some(count) => {
                     must_poll |= self.connection.sent(count);
-                    self.answered_at = now.uptime;
+                    self.arrivals.answered_at = now.uptime;
                 }
                 None => self.is_writable = false,
             }

@@ -1,7 +1,9 @@
 //! Drives client connections. Each belongs to one worker, which runs its commands and does its IO.
 
+mod arrivals;
 mod client;
 mod cluster_port;
+mod pulse;
 mod socket;
 
 use std::net::SocketAddr;
@@ -15,6 +17,7 @@ use cellmesh_session::{Connection, Entrance, Service};
 use cellmesh_settings::{CellFolder, CellSettings};
 use client::Client;
 use cluster_port::ClusterPort;
+pub(crate) use pulse::Pulse;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -85,10 +88,11 @@ impl ClientPorts {
         self.cluster.as_ref().map(|port| port.address.clone())
     }
 
-    pub fn serve(self, service: Arc<Service>, workers: Arc<Workers>) -> Option<Arc<ClientTls>> {
+    pub fn serve(self, service: Arc<Service>, workers: Arc<Workers>, pulse: &Arc<Pulse>) -> Option<Arc<ClientTls>> {
         let reception = |entrance: fn(SocketAddr) -> Entrance| Reception {
             service: service.clone(),
             workers: workers.clone(),
+            pulse: pulse.clone(),
             entrance,
         };
         let entrance = |has_tls| if has_tls == self.has_cluster_tls { Entrance::Client } else { Entrance::Apart };
@@ -104,6 +108,7 @@ impl ClientPorts {
 struct Reception {
     service: Arc<Service>,
     workers: Arc<Workers>,
+    pulse: Arc<Pulse>,
     entrance: fn(SocketAddr) -> Entrance,
 }
 
@@ -125,7 +130,7 @@ impl Reception {
         let entrance = (self.entrance)(stream.local_addr()?);
         let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
         let connection = Connection::new(self.service.clone(), address).through(entrance);
-        self.workers.adopt(Box::new(Client::new(socket, connection)))?;
+        self.workers.adopt(Box::new(Client::new(socket, connection, self.pulse.clone())))?;
         Ok(())
     }
 }

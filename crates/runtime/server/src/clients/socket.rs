@@ -15,6 +15,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(300);
 pub(super) struct Socket {
     pub stream: TcpStream,
     tls: Option<Box<ServerConnection>>,
+    /// Whether TLS has met the client's goodbye, perhaps behind bytes that are still to be read.
+    pub has_met_end: bool,
 }
 
 impl Socket {
@@ -22,7 +24,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
         let tls = tls.map(ServerConnection::new).transpose().map_err(io::Error::other)?;
-        Ok(Self { stream: TcpStream::from_std(stream), tls: tls.map(Box::new) })
+        Ok(Self { stream: TcpStream::from_std(stream), tls: tls.map(Box::new), has_met_end: false })
     }
 
     /// Whether a read that did not fill its buffer shows that nothing more has come. That saves a system call.
@@ -39,7 +41,7 @@ impl Socket {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
                 result => return result,
             };
-            tls.process_new_packets().map_err(io::Error::other)?;
+            self.has_met_end = tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
         }
     }
 

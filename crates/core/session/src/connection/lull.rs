@@ -1,8 +1,10 @@
-//! Closing the connection of a session that has been ended, without making its client send a write again.
+//! Finding the end of a client's pipeline.
 //!
-//! A stock client whose connection breaks in mid-pipeline sends all of that pipeline again. So the connection keeps back
-//! the last byte of its replies, without which the client begins no other pipeline. Once the client has paused and all that
-//! it sent has run, that byte goes and the connection closes. Whatever comes later is never run, so sending that again is safe.
+//! The connection keeps back the last byte of its replies, without which the client begins no other pipeline. Once the
+//! client has paused and all that it sent has run, that byte goes.
+//!
+//! A stock client whose connection breaks in mid-pipeline sends all of that pipeline again. So a session that has been ended
+//! closes its connection only then. Whatever comes later is never run, so sending that again is safe.
 
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ pub(super) const PACKET_BYTES: usize = 512;
 const RESENDER_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
-pub(super) struct Farewell {
+pub(super) struct Lull {
     ends_by: Duration,
     /// When the client will have paused, unless more comes.
     paused_at: Duration,
@@ -28,7 +30,7 @@ pub(super) struct Farewell {
     pub is_holding: bool,
 }
 
-impl Farewell {
+impl Lull {
     /// How long a client must have sent nothing to be at the end of a pipeline.
     pub fn pause(resends_pipelines: bool, sends_in_bulk: bool) -> Duration {
         match (resends_pipelines, sends_in_bulk) {
