@@ -16,7 +16,7 @@ mod walked;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Unit, Vector};
+use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Spans, Unit, Vector};
 use parking_lot::Mutex;
 
 use self::homed::{Hearing, Homed};
@@ -54,13 +54,11 @@ impl Homed {
 
     /// What a snapshot would know in the span without its unsent changes.
     fn part_of(&self, snapshot: &Snapshot, span: &Span) -> Knowledge {
-        let mut known = snapshot.knowledge().within(span);
-        for (piece, lacked) in self.lacked_of(&known).iter() {
-            let homed = self.known.least(piece);
-            for (piece, all) in known.pieces(piece) {
-                let lowered = lacked.dots().map(|dot| cellmesh_crdt::Dot { sequence: homed.get(dot.actor), ..dot });
-                known.set(piece, all.changed(lowered));
-            }
+        let stored = snapshot.knowledge().within(span);
+        let mut known = stored.clone();
+        for (piece, homed, all) in self.known.gains(&stored) {
+            let lacked = all.beyond(homed).filter(|dot| !self.is_of_core(dot.actor));
+            known.set(piece, all.changed(lacked.map(|dot| Dot { sequence: homed.get(dot.actor), ..dot })));
         }
         known
     }

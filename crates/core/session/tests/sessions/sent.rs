@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Position, Tier};
+use cellmesh_crdt::{Border, CellId, Position, RING, Tier};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_replica::memory::Fault;
 use cellmesh_session::Config;
@@ -580,6 +580,25 @@ fn the_names_of_unsent_removals_have_512_kib_to_themselves() {
     }
     darken(&mut world, &[]);
     assert_eq!((sent(&mut world, FIELD, "{own}kept {own}never"), listed(&mut world, FIELD)), ("11".into(), "".into()));
+}
+
+/// A link that breaks in mid-sweep leaves that, and so does a crash soon after one.
+#[test]
+fn a_walk_reads_no_sent_keys_where_homes_are_known_to_have_more_than_elsewhere() {
+    let mut world = World::meshed(3);
+    darken(&mut world, &[FIELD]);
+    let keys = names("{own}", 2000);
+    write_all(&mut world, FIELD, &keys);
+    let homed = world[FIELD].replica.published().knowledge;
+    let keys = keys.into_iter().sorted_by_key(|key| Position::of(key.as_bytes())).collect_vec();
+    write_all(&mut world, FIELD, &keys[..1]);
+    world.pass(PER_LINK);
+    let (replica, unhomed) = (&world[FIELD].replica, &keys[1990..]);
+    replica.note_homed(&homed.within(&(RING.start.clone()..Border::before(Position::of(unhomed[0].as_bytes())))));
+    let read_before = replica.swept_units();
+    assert_eq!(unsent(&mut world, FIELD, "").0, unhomed.iter().chain(&keys[..1]).cloned().sorted().collect_vec());
+    let read = world[FIELD].replica.swept_units() - read_before;
+    assert!(read <= 11, "it has read {read} units");
 }
 
 #[test]
