@@ -65,6 +65,16 @@ impl Scene {
         Ok(())
     }
 
+    /// Every table has its spare.
+    fn check_spares(&self) -> Result<()> {
+        let store = self.filler.with_file_name("store");
+        for table in fs::read_dir(&store)?.flatten().filter(|it| it.path().extension().is_some_and(|it| it == "sst")) {
+            let spare = format!("{}@{}", table.file_name().display(), table.metadata()?.len());
+            ensure!(store.join("spares").join(&spare).exists(), "there is no {spare}");
+        }
+        Ok(())
+    }
+
     /// It writes values of a quarter of its room in the dark, and they reach the core.
     async fn write_in_the_dark(&self) -> Result<()> {
         let value = |index| noise(index, OWN_BYTES as usize / 4 / 20);
@@ -103,6 +113,8 @@ async fn fetched_keys_leave_it_too_and_the_truck_goes_on_once_other_files_are_re
     }
     ensure!(refusal.is_some(), "all crates were fetched");
     scene.check_is_merging().await?;
+    scene.check_own_room().await?;
+    scene.cluster.wait_for("the spares of the fetched keys", || async { scene.check_spares() }).await?;
     scene.check_own_room().await?;
     scene.write_in_the_dark().await?;
     fs::remove_file(&scene.filler)?;

@@ -157,7 +157,9 @@ impl Replica {
     /// It is [`Refusal::Busy`] if they fit only once the log is freed.
     fn check_room_for_others(&self, space: Space, inflow: Inflow, bytes: u64) -> Result<(), Refusal> {
         // A key that arrives in pieces cannot stop once it has begun to merge.
-        let needed_bytes = space.floor_for(inflow) + self.staged_bytes() + COPIES * bytes;
+        let merged_bytes = self.staged_bytes() + COPIES * bytes;
+        // However little is logged, it may be what has the log make its next segment.
+        let needed_bytes = space.floor_for(inflow) + merged_bytes + self.log.segments.small_bytes_max() as u64;
         let unflushed_bytes = self.bookings().unflushed();
         if space.free_bytes >= needed_bytes + COPIES * unflushed_bytes {
             return Ok(());

@@ -32,11 +32,26 @@ pub struct Space {
     pub total_bytes: u64,
 }
 
+impl Space {
+    /// Whether about so much is free.
+    pub fn is_near(self, free_bytes: u64) -> bool {
+        self.free_bytes.abs_diff(free_bytes) <= self.reserve_bytes / PIECES_PER_RESERVE
+    }
+}
+
 impl Replica {
     /// How much room the disk has beside that for the store's upkeep, if that can be told.
     pub fn space(&self) -> Option<Space> {
-        let space = self.log.segments.device.space()?;
-        Some(Space { free_bytes: space.free_bytes.saturating_sub(self.upkeep_bytes() as u64), ..space })
+        const LOOKS_MAX: usize = 3;
+        let (mut space, mut upkeep_bytes) = (self.log.segments.device.space()?, 0);
+        // A compaction that begins or ends between the two figures would count twice, or not at all.
+        for _ in 0..LOOKS_MAX {
+            upkeep_bytes = self.upkeep_bytes() as u64;
+            if std::mem::replace(&mut space, self.log.segments.device.space()?).is_near(space.free_bytes) {
+                break;
+            }
+        }
+        Some(Space { free_bytes: space.free_bytes.saturating_sub(upkeep_bytes), ..space })
     }
 
     pub(crate) fn upkeep_bytes(&self) -> usize {

@@ -53,7 +53,8 @@ impl Joiner {
             files.retain(|file| file.bytes < full_bytes / SMALL_SHARE && !self.emptied.contains(file));
             (self.due, self.fewest_files) = (choose(files), count);
         }
-        if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes + store.upkeep_bytes()) {
+        let kept_bytes = || store.upkeep_bytes() + replica.kept_bytes() as u64;
+        if self.due.is_empty() || !has_room_for(store.folder(), 2 * full_bytes + kept_bytes()) {
             self.due.clear();
             return Ok(None);
         }

@@ -32,6 +32,8 @@ const UNFINISHED: &str = "unfinished";
 const PARITY: &str = "parity";
 const FORMAT_VERSION: u8 = 1;
 const TRAILER_BYTES: u64 = 9;
+/// A file takes whole ones.
+const PAGE_BYTES: u64 = 4096;
 /// It has a blob file's header.
 const START_BYTES: u64 = 4096;
 /// It has a blob file's footer.
@@ -100,13 +102,15 @@ impl Spares {
 
     /// Makes those that are due, the latest files first, and deletes the rest. Returns whether more are due.
     ///
-    /// Those of large tables leave `kept_bytes` free, which a field cell's own writes need more.
+    /// Those of large tables of items leave `kept_bytes` free, which a field cell's own writes need more. The others are
+    /// *vital*, and their room [counts as taken](Self::owed_bytes) before they are made.
     pub fn keep(mut self, store: &RocksStore, kept_bytes: u64) -> io::Result<bool> {
         let (wanted, mut read_bytes) = (self.wanted(store)?, 0);
         self.forget_all_but(&wanted)?;
         for (file, &Worth { length, end_bytes, has_parity }) in wanted.iter().rev() {
-            let kept_bytes = if has_parity { kept_bytes } else { 0 };
-            let has_room = |bytes| has_room_for(&self.store, bytes + store.upkeep_bytes() + kept_bytes);
+            let kept_bytes =
+                || if has_parity { store.upkeep_bytes() + kept_bytes } else { store.upkeep().compacting_bytes };
+            let has_room = |bytes| has_room_for(&self.store, bytes + kept_bytes());
             let is_spare_due = self.lengths.get(file) < Some(&length) && has_room(end_bytes.min(length));
             let is_parity_due =
                 has_parity && !self.parities.contains(file) && has_room(end_bytes + parity_bytes(length));
@@ -128,12 +132,32 @@ impl Spares {
         Ok(false)
     }
 
+    /// What the vital ones of tables and blob files will take that are not made yet, beyond those that they replace.
+    pub fn owed_bytes(store: &RocksStore) -> io::Result<u64> {
+        let (spares, tables) = (Self::of(store.folder())?, Self::wanted_of_tables(store)?);
+        let blobs = BTreeSet::from_iter(spares.blob_files()?);
+        let vital = tables.iter().filter(|(_, worth)| !worth.has_parity);
+        let kept = vital.map(|(file, worth)| (file, worth.length.min(START_BYTES + worth.end_bytes)));
+        let kept = kept.chain(blobs.iter().map(|file| (file, START_BYTES + BLOB_END_BYTES)));
+        let due = kept.filter(|(file, _)| !spares.lengths.contains_key(*file));
+        let due_bytes: u64 = due.map(|(_, bytes)| (bytes + TRAILER_BYTES).next_multiple_of(PAGE_BYTES)).sum();
+        let is_stale = |file: &String| file.ends_with(".sst") && !tables.contains_key(file);
+        let stale =
+            spares.lengths.iter().filter(|(file, _)| is_stale(file)).map(|(file, length)| spares.path(file, length));
+        let taken = stale.chain([spares.folder.join(UNFINISHED)]).flat_map(fs::metadata);
+        Ok(due_bytes.saturating_sub(taken.map(|file| file.len()).sum()))
+    }
+
     /// Deletes the spares of files that are gone. It must follow each opening, since their numbers may be used again.
     pub fn forget_stale(mut self, store: &RocksStore) -> io::Result<()> {
         self.forget_all_but(&self.wanted(store)?)
     }
 
-    fn wanted(&self, store: &RocksStore) -> io::Result<Wanted> {
+    fn blob_files(&self) -> io::Result<impl Iterator<Item = String>> {
+        Ok(names_in(&self.store)?.into_iter().filter(|name| name.ends_with(".blob")))
+    }
+
+    fn wanted_of_tables(store: &RocksStore) -> io::Result<Wanted> {
         let end_bytes_min = ITEMS_END_BYTES_MIN.min(store.config.memtable_bytes_max as u64 / SMALL_ITEMS_END_SHARE);
         let mut wanted = Wanted::new();
         for table in store.database().live_files().map_err(io::Error::other)? {
@@ -150,7 +174,12 @@ impl Spares {
                 Worth { length, end_bytes, has_parity: is_items && length > START_BYTES + end_bytes },
             );
         }
-        for blob in names_in(&self.store)?.into_iter().filter(|name| name.ends_with(".blob")) {
+        Ok(wanted)
+    }
+
+    fn wanted(&self, store: &RocksStore) -> io::Result<Wanted> {
+        let mut wanted = Self::wanted_of_tables(store)?;
+        for blob in self.blob_files()? {
             let worth = |length| Worth { length, end_bytes: BLOB_END_BYTES, has_parity: false };
             wanted.extend(fs::metadata(self.store.join(&blob)).map(|file| (blob, worth(file.len()))));
         }

@@ -1,4 +1,4 @@
-//! The room that the store's compactions need, which nothing that adds data may take.
+//! The room that the store's compactions and [spares](crate::spares) need, which nothing that adds data may take.
 //!
 //! A compaction frees its tables only once it has copied them all. One that meets a full disk stops all of RocksDB's writes,
 //! and then not even a deletion could give room back. So where other files have taken that room, RocksDB's own compactions of
@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -17,7 +18,8 @@ use rocksdb::LiveFile;
 use crate::aside::names_in;
 use crate::rocks::{RocksStore, family, file_name};
 use crate::segment_files::{AMPLE_BYTES, AMPLE_TIME};
-use crate::volume::{free_bytes, reserve_bytes};
+use crate::spares::Spares;
+use crate::volume::{free_bytes, reserve_bytes, space_of};
 
 /// While compactions are behind, a store with threads for it runs several at once. They copy this many times as much.
 const BEHIND_FACTOR: u64 = 2;
@@ -27,10 +29,13 @@ const TIME_SHARE: u32 = 20;
 /// What the last look at the store's tables found.
 #[derive(Clone, Copy)]
 pub(crate) struct Upkeep {
-    bytes: u64,
+    /// The most that compactions may yet write before they free anything.
+    pub compacting_bytes: u64,
+    /// What the vital spares will take that are not made yet.
+    sparing_bytes: u64,
     holds_until: Instant,
-    /// Where room is short, it holds only for these versions of the tables.
-    versions: Option<[u64; Table::ALL.len()]>,
+    /// Where room is short, it holds only for these versions of the tables, and while about so much is free.
+    basis: Option<([u64; Table::ALL.len()], u64)>,
 }
 
 /// What a compaction may take. The rest of the reserve is for the log and for flushes.
@@ -46,7 +51,8 @@ pub(crate) fn may_lack_room(folder: &Path) -> bool {
 
 fn table_bytes(folder: &Path, counts: impl Fn(&String) -> bool) -> u64 {
     let names = names_in(folder).unwrap_or_default().into_iter().filter(|name| name.ends_with(".sst") && counts(name));
-    names.flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
+    // RocksDB takes a table's room before it writes it.
+    names.flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len().max(file.blocks() * 512)).sum()
 }
 
 /// About the most that one compaction writes, while these keys go down through the levels of these tables.
@@ -105,25 +111,35 @@ impl RocksStore {
         written_bytes(tables, keys, overlap_bytes) <= room_bytes(self.folder()) || has_emptied_ranges()
     }
 
-    /// The most that compactions may yet write before they free anything.
+    /// The most that the store may yet write without being given anything.
     pub(crate) fn owed_bytes(&self) -> u64 {
+        let Upkeep { compacting_bytes, sparing_bytes, .. } = self.upkeep();
+        compacting_bytes + sparing_bytes
+    }
+
+    pub(crate) fn upkeep(&self) -> Upkeep {
         let versions = || Table::ALL.map(|table| self.property(table, "rocksdb.current-super-version-number"));
+        // What has been taken since may be what the last look counted.
+        let is_near = |free_bytes| space_of(self.folder()).is_none_or(|space| space.is_near(free_bytes));
         let mut last = self.upkeep.lock();
-        let holds = |it: &Upkeep| Instant::now() < it.holds_until && it.versions.is_none_or(|it| it == versions());
+        let holds = |it: &Upkeep| {
+            Instant::now() < it.holds_until && it.basis.is_none_or(|(then, free)| then == versions() && is_near(free))
+        };
         if let Some(upkeep) = last.filter(holds) {
-            return upkeep.bytes;
+            return upkeep;
         }
         let (began, versions, copied_bytes) = (Instant::now(), versions(), self.copied_bytes_max());
         // The copies get spares and parities too.
-        let bytes = copied_bytes + copied_bytes / 4;
-        let upkeep = if free_bytes(self.folder()) < 2 * bytes + AMPLE_BYTES {
-            let bytes = bytes - self.unlisted_bytes().min(copied_bytes);
+        let (bytes, free_bytes) = (copied_bytes + copied_bytes / 4, free_bytes(self.folder()));
+        let upkeep = if free_bytes < 2 * bytes + AMPLE_BYTES {
+            let compacting_bytes = bytes - self.unlisted_bytes().min(copied_bytes);
+            let sparing_bytes = Spares::owed_bytes(self).unwrap_or(0);
             let rest = (began.elapsed() * TIME_SHARE).max(Duration::from_millis(2));
-            Upkeep { bytes, holds_until: began + rest, versions: Some(versions) }
+            Upkeep { compacting_bytes, sparing_bytes, holds_until: began + rest, basis: Some((versions, free_bytes)) }
         } else {
-            Upkeep { bytes, holds_until: began + AMPLE_TIME, versions: None }
+            Upkeep { compacting_bytes: bytes, sparing_bytes: 0, holds_until: began + AMPLE_TIME, basis: None }
         };
-        last.insert(upkeep).bytes
+        *last.insert(upkeep)
     }
 
     fn sum_of(&self, name: &str) -> u64 {
@@ -166,7 +182,7 @@ impl RocksStore {
             return 0;
         }
         // Their copies need no spares at once.
-        self.owed_bytes() / 5 * 4 + 2 * unflushed_bytes
+        self.upkeep().compacting_bytes / 5 * 4 + 2 * unflushed_bytes
     }
 
     /// The size of the tables that are still being written, or are about to be deleted.

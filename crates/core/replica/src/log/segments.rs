@@ -74,6 +74,11 @@ impl Segments {
         self.closed_bytes.load(Ordering::Relaxed)
     }
 
+    /// The largest segment that a log makes or keeps where room is short.
+    pub fn small_bytes_max(&self) -> usize {
+        self.bytes_min * SMALL_SEGMENT_FACTOR
+    }
+
     pub fn close(&self, segment: Segment) {
         self.closed_bytes.fetch_add(segment.bytes, Ordering::Relaxed);
         self.closed.lock().push_back(segment);
@@ -131,7 +136,7 @@ impl Segments {
     pub fn is_too_large(&self, kept_bytes: usize) -> bool {
         let next_bytes = self.next.lock().bytes;
         let spare_bytes: usize = self.spares.lock().iter().map(|spare| spare.bytes).sum();
-        let has_grown = next_bytes.max(spare_bytes).max(self.closed_bytes()) > self.bytes_min * SMALL_SEGMENT_FACTOR;
+        let has_grown = next_bytes.max(spare_bytes).max(self.closed_bytes()) > self.small_bytes_max();
         has_grown && !self.device.has_room(2 * next_bytes + self.closed_bytes() + kept_bytes)
     }
 
@@ -189,7 +194,7 @@ impl Segments {
     ///
     /// It makes a small spare first. A disk that has no room for that may not give back what it is given.
     pub fn shrink(&self, writer: &Mutex<LogWriter>) -> Result<(), StorageError> {
-        let is_small = |segment: &Segment| segment.bytes <= self.bytes_min * SMALL_SEGMENT_FACTOR;
+        let is_small = |segment: &Segment| segment.bytes <= self.small_bytes_max();
         let mut next = self.next.lock();
         next.bytes = self.bytes_min;
         let has_small_spare = self.spares.lock().back().is_some_and(is_small);
