@@ -61,8 +61,8 @@ as a quarter of their share.
 
 ### Reads from the disk
 
-While reads of the store wait for the disk long or often, a command whose key is not in memory waits while a reader thread
-loads it, and its thread serves other connections. The keys of up to 128 commands of a pipeline or a forwarding link are
+While reads of the store wait for the disk long or often, a command's key is first read as far as the page cache has it. If that is not
+enough, the command waits while a reader thread loads it, and its thread serves other connections. The keys of up to 128 commands of a pipeline or a forwarding link are
 loaded at once, with the members that they name. So are those of a merge, and those of the log at a restart. There are up
 to eight readers for each of `--threads`, and none when the page cache holds the data.
 

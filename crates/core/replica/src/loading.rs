@@ -10,10 +10,10 @@ use crate::{LongHold, Replica, Rows};
 
 /// The threads that wait for the store's disk. A disk does many reads at once in the time of one.
 pub trait Readers: Send + Sync {
-    /// Whether reads have lately gone to the disk. While none do, handing one over costs more than making it.
+    /// Whether reads have lately gone to the disk. While none do, commands need not look ahead.
     fn is_disk_bound(&self) -> bool;
 
-    /// The store's rows, where a read fails unless the store's own memory can answer it.
+    /// The store's rows, where a read fails unless memory can answer it.
     fn in_memory(&self) -> &dyn Rows;
 
     /// Starts a read, and does not wait for it.
@@ -75,14 +75,14 @@ impl Replica {
         self.cache.begin_long_hold(count, keys.iter().map(|key| Position::of(key)))
     }
 
-    /// Starts to wait for those of the keys that are on the disk or locked for long, if there are any.
+    /// Reads the keys that memory has, and starts to wait for those that are on the disk or locked for long, if there are any.
     pub fn load(self: &Arc<Self>, wanted: Vec<Wanted>, waker: &Waker) -> Option<Arc<Loading>> {
         let (cache, loading, mut must_wait) = (&self.cache, Loading::new(waker), false);
         for Wanted { key, units } in wanted {
             let position = Position::of(&key);
             if cache.long_holds.hold_up(cache.index(position), &loading) {
                 must_wait = true;
-            } else if !cache.is_in_memory(position, &key, units.iter()) {
+            } else if !cache.preload_at_once(position, &key, units.iter()) {
                 must_wait = true;
                 loading.begin_step();
                 let (replica, loading) = (self.clone(), loading.clone());

@@ -7,6 +7,7 @@ mod ballast;
 mod blob_files;
 mod folder;
 mod given_up;
+mod impatient;
 mod ingest;
 mod joining;
 mod manifest;

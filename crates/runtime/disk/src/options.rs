@@ -173,6 +173,7 @@ fn database(config: &StoreConfig) -> Options {
     // and the next start would try to delete each of them again.
     let options = Options::default().get_options_from_string("max_manifest_space_amp_pct=25");
     let mut options = options.expect("RocksDB knows the option");
+    options.set_env(&crate::impatient::environment());
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     // Its own log is off, so only this keeps the tables at one batch after a crash.

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread::Builder;
+use std::thread::{Builder, Thread};
 use std::time::{Duration, Instant};
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::{Readers, Rows, StorageError};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 
+use crate::impatient::InMemory;
 use crate::waits::{Waits, read_bytes};
 
 /// How long a thread waits for another read before it ends.
@@ -20,51 +21,98 @@ const WRITES_MAX: usize = 3;
 type Read = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct ReaderPool {
-    in_memory: Box<dyn Rows>,
+    /// The rows as far as the page cache has them, and as far as the store itself does.
+    in_memory: [InMemory; 2],
     queue: Arc<Queue>,
     writes: Arc<Queue>,
     waits: Arc<Waits>,
 }
 
+/// It calls one thread at a time, which calls the next if more reads wait. So quick reads share a thread, slow ones each get
+/// their own, and few threads want a processor at once.
 struct Queue {
     threads_max: usize,
     state: Mutex<QueueState>,
-    filled: Condvar,
+    /// The reads that wait or are under way.
+    unfinished: AtomicUsize,
 }
 
 #[derive(Default)]
 struct QueueState {
     reads: VecDeque<Read>,
     threads: usize,
+    /// The threads that sleep. The last is called first, so that the others end.
+    idle: Vec<Thread>,
+    /// Whether a thread has been called, and has yet to look.
+    has_called: bool,
 }
 
 impl Queue {
     fn new(threads_max: usize) -> Arc<Self> {
-        Arc::new(Self { threads_max, state: Mutex::default(), filled: Condvar::new() })
+        Arc::new(Self { threads_max, state: Mutex::default(), unfinished: 0.into() })
+    }
+
+    fn is_full(&self) -> bool {
+        self.unfinished.load(Ordering::Relaxed) >= self.threads_max
     }
 
     fn spawn(self: &Arc<Self>, read: Read) {
+        self.unfinished.fetch_add(1, Ordering::Relaxed);
         let mut state = self.state.lock();
         state.reads.push_back(read);
-        if self.filled.notify_one() || state.threads >= self.threads_max {
-            return;
+        if !self.call(state) {
+            self.state.lock().threads += 1;
+            self.work_off(Duration::ZERO, false);
+        }
+    }
+
+    /// Sees to it that a thread comes for the reads that wait. It fails if the system has no more to give.
+    fn call(self: &Arc<Self>, mut state: MutexGuard<QueueState>) -> bool {
+        if state.reads.is_empty() || state.has_called || (state.idle.is_empty() && state.threads >= self.threads_max) {
+            return true;
+        }
+        state.has_called = true;
+        if let Some(thread) = state.idle.pop() {
+            drop(state);
+            thread.unpark();
+            return true;
         }
         state.threads += 1;
         drop(state);
         let queue = self.clone();
-        if reader_thread().spawn(move || queue.work_off(THREAD_IDLE_TIME)).is_err() {
-            self.work_off(Duration::ZERO);
+        let has_started = reader_thread().spawn(move || queue.work_off(THREAD_IDLE_TIME, true)).is_ok();
+        if !has_started {
+            let mut state = self.state.lock();
+            (state.threads, state.has_called) = (state.threads - 1, false);
         }
+        has_started
     }
 
-    fn work_off(&self, idle_time: Duration) {
-        let mut state = self.state.lock();
+    fn work_off(self: &Arc<Self>, idle_time: Duration, mut was_called: bool) {
+        let (thread, mut has_slept) = (std::thread::current(), false);
         loop {
-            self.filled.wait_while_for(&mut state, |state| state.reads.is_empty(), idle_time);
-            let Some(read) = state.reads.pop_front() else { break };
-            MutexGuard::unlocked(&mut state, read);
+            let mut state = self.state.lock();
+            if has_slept {
+                let place = state.idle.iter().rposition(|it| it.id() == thread.id());
+                was_called = place.map(|place| state.idle.remove(place)).is_none();
+            }
+            state.has_called &= !was_called;
+            if let Some(read) = state.reads.pop_front() {
+                // If none comes, this one does them all.
+                self.call(state);
+                read();
+                self.unfinished.fetch_sub(1, Ordering::Relaxed);
+                (was_called, has_slept) = (false, false);
+            } else if has_slept && !was_called {
+                state.threads -= 1;
+                return;
+            } else {
+                state.idle.push(thread.clone());
+                drop(state);
+                std::thread::park_timeout(idle_time);
+                has_slept = true;
+            }
         }
-        state.threads -= 1;
     }
 }
 
@@ -73,7 +121,7 @@ fn reader_thread() -> Builder {
 }
 
 impl ReaderPool {
-    pub fn new(in_memory: Box<dyn Rows>, waits: Arc<Waits>, threads_max: usize) -> Self {
+    pub fn new(in_memory: [InMemory; 2], waits: Arc<Waits>, threads_max: usize) -> Self {
         Self { in_memory, queue: Queue::new(threads_max), writes: Queue::new(WRITES_MAX), waits }
     }
 }
@@ -84,7 +132,8 @@ impl Readers for ReaderPool {
     }
 
     fn in_memory(&self) -> &dyn Rows {
-        &*self.in_memory
+        // Starting a read can itself wait, once the disk's own queue is full.
+        &self.in_memory[usize::from(self.queue.is_full())]
     }
 
     fn spawn(&self, read: Read) {
@@ -169,6 +218,19 @@ impl BulkReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_that_wait_each_get_a_thread_and_none_is_left_behind() {
+        let (queue, (tell, told)) = (Queue::new(8), mpsc::channel());
+        for count in (1..=8).cycle().take(400) {
+            let all = Arc::new(std::sync::Barrier::new(count));
+            for (all, tell) in std::iter::repeat_n((all, tell.clone()), count) {
+                queue.spawn(Box::new(move || _ = tell.send(all.wait())));
+            }
+            assert_eq!(told.iter().take(count).count(), count);
+            assert!(queue.state.lock().threads <= 8);
+        }
+    }
 
     #[test]
     fn rows_that_are_read_on_many_threads_keep_their_order_and_their_failure() {

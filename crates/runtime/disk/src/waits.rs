@@ -1,11 +1,10 @@
-//! Tells whether reads of the store wait for the disk enough to be worth handing to other threads.
+//! Tells whether reads of the store wait for the disk enough to be worth keeping from commands' threads.
 //!
-//! RocksDB cannot say whether the page cache has a block, so every read that its own cache misses must then be handed
-//! over, at the price of two thread switches.
+//! Each request is then looked at twice: once to [try](crate::impatient) its keys, and once to run it.
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 /// A read that takes less holds its thread no longer than a large command does.
@@ -23,6 +22,8 @@ thread_local! {
 pub(crate) struct Waits {
     started: Instant,
     bound_until_us: AtomicU64,
+    /// Whether a try has started a read since the last look. The kernel does not count it for the thread that waits.
+    has_started_read: AtomicBool,
 }
 
 /// How much the process has read from disks, as opposed to the page cache.
@@ -43,7 +44,11 @@ fn has_thread_read() -> bool {
 
 impl Waits {
     pub fn new() -> Self {
-        Self { started: Instant::now(), bound_until_us: 0.into() }
+        Self { started: Instant::now(), bound_until_us: 0.into(), has_started_read: false.into() }
+    }
+
+    pub fn note_started_read(&self) {
+        self.has_started_read.store(true, Relaxed);
     }
 
     pub fn time<R>(&self, read: impl FnOnce() -> R) -> R {
@@ -53,7 +58,8 @@ impl Waits {
         if took_us >= SLOW_READ_US {
             HARM_US.set(HARM_US.get() + took_us.min(BOUND_US_MAX).pow(2) / SLOW_READ_US);
             if HARM_US.get() >= HARM_US_PER_LOOK {
-                self.count(self.now_us(), HARM_US.take(), has_thread_read);
+                let has_read = || self.has_started_read.swap(false, Relaxed) || has_thread_read();
+                self.count(self.now_us(), HARM_US.take(), has_read);
             }
         }
         result

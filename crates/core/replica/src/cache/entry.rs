@@ -13,7 +13,7 @@ use super::pressure::Pressure;
 use super::shard::Usage;
 use super::{Backing, Epoch, StoredUnits};
 use crate::store::row::{Content, Fingerprint, Fingerprints, Head, Units, fill};
-use crate::store::{Batch, Table, row_key};
+use crate::store::{Batch, Rows, Table, row_key};
 use crate::{Lsn, StorageError};
 
 /// What a heap allocation costs beyond its content.
@@ -176,11 +176,16 @@ impl Entry {
     /// Makes it fit for commands.
     #[inline]
     pub fn complete(&mut self, backing: &Backing) -> Result<(), StorageError> {
+        if self.is_raw { self.complete_from(&*backing.store) } else { Ok(()) }
+    }
+
+    /// The same with these rows. After a failure it has some more of its payloads at most.
+    pub fn complete_from(&mut self, rows: &dyn Rows) -> Result<(), StorageError> {
         let (true, Body::Whole(units)) = (self.is_raw, &mut self.body) else { return Ok(()) };
-        read_unread(backing, (self.position, &self.key), &self.payloads, units)?;
-        units.iter_mut().for_each(Unit::expand);
-        (self.unit_bytes, self.is_raw) = (units.iter().map(weight).sum(), false);
-        Ok(())
+        let read = read_unread(rows, (self.position, &self.key), &self.payloads, units);
+        read.is_ok().then(|| units.iter_mut().for_each(Unit::expand));
+        (self.unit_bytes, self.is_raw) = (units.iter().map(weight).sum(), read.is_err());
+        read
     }
 
     /// The same if a payload that is unread or squeezed is needed. `needs` is given all units, and its unit and part.
@@ -218,7 +223,7 @@ impl Entry {
 
     /// Reads the payloads that copies of its units lack, so that they can be logged.
     pub fn read_into(&self, backing: &Backing, copies: &mut [Unit]) -> Result<(), StorageError> {
-        read_unread(backing, (self.position, &self.key), &self.payloads, copies)
+        read_unread(&*backing.store, (self.position, &self.key), &self.payloads, copies)
     }
 
     /// Must follow a merge. A payload that has moved within the row is written again, and so must be read.
@@ -439,7 +444,7 @@ impl Entry {
         if backing.outgrows_row(units.len(), self.unit_bytes) {
             probe!("a key is split into rows");
             if take(&mut self.is_raw) {
-                read_unread(backing, (self.position, &self.key), &self.payloads, units)?;
+                read_unread(&*backing.store, (self.position, &self.key), &self.payloads, units)?;
                 units.iter_mut().for_each(Unit::expand);
             }
             self.body = Body::Split(Box::new(Overlay::of_new_units(backing, take(units), epoch)?));
@@ -578,14 +583,15 @@ impl Entry {
 
 /// Reads the unread payloads among some units of a key that is stored as one row.
 fn read_unread(
-    backing: &Backing,
+    rows: &dyn Rows,
     (position, key): (Position, &[u8]),
     stored: &[Fingerprint],
     units: &mut [Unit],
 ) -> Result<(), StorageError> {
     for_each_unread(stored, units, |stored, version| {
         let row = stored.place.row_key(&row_key::head(position, key));
-        fill(version, stored.bytes, backing.store.get(Table::Payloads, &row)?)
+        let mut read = version.clone();
+        fill(&mut read, stored.bytes, rows.get(Table::Payloads, &row)?).map(|()| *version = read)
     })
 }
 

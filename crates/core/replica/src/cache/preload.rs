@@ -9,10 +9,13 @@ use super::owner::Owner;
 use super::shard::StoredHead;
 use super::slots::Slot;
 use super::{Cache, Epoch};
-use crate::store::row::Head;
+use crate::store::row::RowCodec;
 use crate::store::walk::read_sorted;
 use crate::store::{Rows, Table, row_key};
 use crate::{Loan, StorageError};
+
+/// Larger payloads are left to other threads even if memory has them, since a command's thread has many clients.
+const AT_ONCE_BYTES_MAX: usize = 64 << 10;
 
 /// Units of a large key, which were read with no lock held. Each holds while the cache lacks it, until another epoch is stored.
 pub(crate) struct StoredUnits {
@@ -56,32 +59,38 @@ impl Cache {
         Ok(lacked.into_iter().map(decode).collect())
     }
 
-    /// Whether opening the key and looking at these units needs no disk.
-    pub fn is_in_memory<'a>(&self, position: Position, key: &[u8], units: impl Iterator<Item = &'a Blob>) -> bool {
+    /// Reads a key into the cache as far as that needs no disk. Returns whether opening it and looking at these units needs none.
+    pub fn preload_at_once<'a>(
+        &self,
+        position: Position,
+        key: &[u8],
+        mut units: impl Iterator<Item = &'a Blob>,
+    ) -> bool {
         let (backing, mut shard) = (&self.backing, self.lock(position));
         let rows = backing.readers.in_memory();
-        if shard.find(position, key).is_none() && self.bundles.find(position, key).is_some() {
-            _ = shard.open_raw(self, position, key, None).map(|(entry, ledger)| ledger.account(entry));
-        }
-        if let Some(entry) = shard.find(position, key) {
-            let is_read = |row: &Vec<u8>| rows.get(Table::Payloads, row).is_ok();
-            let mut stored = units.filter(|name| entry.needs_store(backing, name));
-            return entry.unread_rows().iter().all(is_read)
-                && stored.all(|name| self.read_unit(rows, position, key, name).is_ok());
-        }
-        let (stored, row) = (self.stored_epoch(), row_key::head(position, key));
-        match rows
-            .get(Table::Items, &row)
-            .and_then(|value| value.map(|value| backing.codec.decode_head(&value)).transpose())
-        {
-            Ok(Some(Head::Whole(decoded))) => decoded.complete(rows, &row).is_ok(),
-            // Finding that out is most of what a new key costs, so it is kept.
-            Ok(None) => shard
-                .open(self, position, key, Some(StoredHead { stored_in: stored, row: None }))
-                .map(|(entry, ledger)| ledger.account(entry))
-                .is_ok(),
-            _ => false,
-        }
+        let mut has_units = |entry: &Entry| {
+            let is_at_hand = |name| self.read_unit(rows, (position, key), name, AT_ONCE_BYTES_MAX) == Ok(true);
+            units.all(|name| !entry.needs_store(backing, name) || is_at_hand(name))
+        };
+        let head = match shard.find(position, key) {
+            Some(entry) if entry.unread_bytes() == 0 => return has_units(entry),
+            None if shard.must_read(self, position, key) => {
+                let stored_in = self.stored_epoch();
+                match rows.get(Table::Items, &row_key::head(position, key)) {
+                    // A large key takes further reads to open.
+                    Ok(row) if !row.as_deref().is_some_and(RowCodec::is_split) => Some(StoredHead { stored_in, row }),
+                    _ => return false,
+                }
+            }
+            _ => None,
+        };
+        let Ok((entry, ledger)) = shard.open_raw(self, position, key, head) else { return false };
+        let is_complete = match entry.unread_bytes() {
+            ..=AT_ONCE_BYTES_MAX => entry.complete_from(rows).is_ok(),
+            _ => entry.unread_rows().is_empty(),
+        };
+        ledger.account(entry);
+        is_complete && has_units(entry)
     }
 
     /// Reads a key into the cache, and these units into the store's. A failure is left for whoever opens the key to find.
@@ -97,7 +106,7 @@ impl Cache {
         }
         for name in units {
             if self.lock(position).find(position, key).is_some_and(|entry| entry.needs_store(&self.backing, name)) {
-                let _ = self.read_unit(&*self.backing.store, position, key, name);
+                let _ = self.read_unit(&*self.backing.store, (position, key), name, usize::MAX);
             }
         }
     }
@@ -120,9 +129,18 @@ impl Cache {
         }
     }
 
-    fn read_unit(&self, rows: &dyn Rows, position: Position, key: &[u8], name: &[u8]) -> Result<(), StorageError> {
+    /// Reads a unit and its payloads, unless those have more than so many bytes. Returns whether it did.
+    fn read_unit(
+        &self,
+        rows: &dyn Rows,
+        (position, key): (Position, &[u8]),
+        name: &[u8],
+        bytes_max: usize,
+    ) -> Result<bool, StorageError> {
         let row = row_key::unit(position, key, name);
-        let Some(value) = rows.get(Table::Items, &row)? else { return Ok(()) };
-        self.backing.codec.decode_unit(name, &value)?.complete(rows, &row).map(drop)
+        let Some(value) = rows.get(Table::Items, &row)? else { return Ok(true) };
+        let decoded = self.backing.codec.decode_unit(name, &value)?;
+        let fits = decoded.apart.iter().map(|it| it.bytes).sum::<usize>() <= bytes_max;
+        Ok(fits && decoded.complete(rows, &row).map(|_| true)?)
     }
 }
