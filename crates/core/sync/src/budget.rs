@@ -67,7 +67,7 @@ impl Budget {
             lagging_halves: AtomicUsize::new(0),
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
-            crowds: Mutex::default(),
+            crowds: Mutex::new(Crowds::new(bytes / 8)),
             packings: Mutex::default(),
             downloads: Mutex::default(),
             repairs: Mutex::default(),

@@ -25,6 +25,8 @@ pub(super) struct Waiting {
     pub position: u64,
     pub record: Arc<Record>,
     pub weight: usize,
+    /// What it takes of the link's share.
+    pub charge: usize,
     pub kind: Kind,
 }
 
@@ -47,7 +49,7 @@ impl Deferred {
     }
 
     fn unsent_weight(&self) -> usize {
-        self.records.iter().filter(|waiting| waiting.kind != Kind::Sent).map(|waiting| waiting.weight).sum()
+        self.records.iter().filter(|waiting| waiting.kind != Kind::Sent).map(|waiting| waiting.charge).sum()
     }
 
     pub fn take_before(&mut self, position: u64) -> Vec<Waiting> {
@@ -60,7 +62,7 @@ impl Deferred {
 pub(super) struct Deferrals {
     /// By their start. None overlaps another.
     spans: BTreeMap<Border, Deferred>,
-    /// That of the records which have yet to leave.
+    /// What the records take that have yet to leave.
     weight: usize,
 }
 
@@ -87,7 +89,7 @@ impl Deferrals {
             deferred.span == *span && deferred.positions().end <= waiting.position,
             "records are deferred in order"
         );
-        self.weight += waiting.weight;
+        self.weight += waiting.charge;
         deferred.records.push_back(waiting);
     }
 

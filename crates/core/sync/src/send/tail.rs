@@ -341,11 +341,12 @@ impl Tail {
     ) -> bool {
         let span = self.cursors.get_key_value(&piece.start).expect("the piece is followed").0.clone();
         let is_in_crowd = self.deferred.of(&span).map(|deferred| deferred.is_in_crowd);
-        let has_room = self.deferred.weight() <= self.run_weight_max;
+        let (has_room, gain) = (self.deferred.weight() <= self.run_weight_max, share.crowds().gain(&span));
         let is_deferred = match (kind, is_in_crowd) {
             (Kind::Bulk, _) if is_inside_key(&record.span.start) || is_inside_key(&record.span.end) => false,
             (_, Some(true)) => true,
-            (Kind::Bulk, _) => has_room && share.crowds().has(&span),
+            (Kind::Bulk, _) => has_room && gain.is_some(),
+            _ if gain > Some(1) => true,
             (Kind::News, _) | (Kind::Echo, Some(false)) => has_room,
             _ => false,
         };
@@ -355,7 +356,9 @@ impl Tail {
                 true => *item_bytes,
                 false => KeyDelta::reaching(&record.keys, piece).map(weight::of_key).sum(),
             };
-            self.deferred.push(&span, Waiting { position, record: record.clone(), weight: weight.max(1), kind });
+            let (weight, record) = (weight.max(1), record.clone());
+            let charge = weight.div_ceil(gain.filter(|_| kind != Kind::Bulk).unwrap_or(1));
+            self.deferred.push(&span, Waiting { position, record, weight, charge, kind });
         }
         is_deferred
     }
@@ -371,37 +374,28 @@ impl Tail {
         }
     }
 
-    /// Queues the windows of each span's crowd, and adds what they do not serve to the link's own. Unless it is urgent,
-    /// what came after the last of them waits for the next. So does all of a resting span, for as long as there is room.
-    pub fn close_deferred(
-        &mut self,
-        (crowds, resting): (&WindowsBySpan, &Spans),
-        is_urgent: bool,
-        wire_bytes_max: usize,
-        config: &Config,
-    ) {
+    /// Queues the windows of each span's crowd, and adds the other spans' records to the link's own window. What came after a
+    /// crowd's last window waits for the next, and so does all of a resting span.
+    pub fn close_deferred(&mut self, crowds: &WindowsBySpan, resting: &Spans, wire_bytes_max: usize, config: &Config) {
         for mut deferred in self.deferred.take(&RING) {
             if resting.overlaps(&deferred.span) {
                 probe!("sync: a span rested on a full line");
                 self.deferred.put_back(Deferred { is_in_crowd: false, ..deferred });
-                continue;
+            } else if let Some(windows) = crowds.get(&(deferred.span.start.clone(), deferred.span.end.clone())) {
+                windows.iter().for_each(|window| self.take_part(&mut deferred, window, wire_bytes_max, config));
+                self.deferred.put_back(Deferred { is_in_crowd: true, ..deferred });
+            } else {
+                self.add_all(&deferred.records, &deferred.span);
             }
-            let (span, end) = (deferred.span.clone(), deferred.positions().end);
-            let windows = crowds.get(&(span.start.clone(), span.end.clone()));
-            let windows = windows.filter(|windows| windows.iter().all(|window| window.positions.end <= end));
-            windows
-                .into_iter()
-                .flatten()
-                .for_each(|window| self.take_part(&mut deferred, window, wire_bytes_max, config));
-            if is_urgent || windows.is_none() {
-                self.add_all(&deferred.records, &span);
-                deferred.records.iter_mut().for_each(|waiting| waiting.kind = Kind::Sent);
-            }
-            deferred.is_in_crowd |= windows.is_some();
-            let stays = match is_urgent {
-                true => deferred.is_in_crowd && deferred.weight() < config.sharing.window_bytes_min,
-                false => windows.is_some(),
-            };
+        }
+    }
+
+    /// Adds all that still waits to the link's own window. A crowd's records stay if they are few, so that the link can make its next.
+    pub fn hurry_deferred(&mut self, config: &Config) {
+        for mut deferred in self.deferred.take(&RING) {
+            self.add_all(&deferred.records, &deferred.span);
+            deferred.records.iter_mut().for_each(|waiting| waiting.kind = Kind::Sent);
+            let stays = deferred.is_in_crowd && deferred.weight() < config.sharing.window_bytes_min;
             stays.then(|| self.deferred.put_back(deferred));
         }
     }
@@ -411,21 +405,25 @@ impl Tail {
         let (span, is_whole) = (deferred.span.clone(), deferred.from <= window.positions.start);
         self.add_all(&deferred.take_before(window.positions.start), &span);
         let records = deferred.take_before(window.positions.end);
-        let weight_of = |kinds: [Kind; 2]| -> usize {
-            records.iter().filter(|waiting| kinds.contains(&waiting.kind)).map(|waiting| waiting.weight).sum()
+        let weight_of = |kind| records.iter().filter(|it| it.kind == kind).map(|it| it.weight).sum::<usize>() as f64;
+        let (new, echoed) = (weight_of(Kind::News) + weight_of(Kind::Bulk), weight_of(Kind::Echo));
+        let is_nearly = |all: f64| new >= all * (1.0 - config.sharing.repeated_share_max);
+        let has_all_use = is_whole && is_nearly(new + echoed + weight_of(Kind::Sent));
+        let made = match new > 0.0 && is_nearly(new + echoed) {
+            true if has_all_use => window.make(&span, &records, config),
+            // Where the same items keep changing, a part of the records lists about as much as all do.
+            true => window.made().filter(|made| is_nearly(made.weight as f64)),
+            false => None,
         };
-        let (new, repeated) = (weight_of([Kind::News, Kind::Bulk]), weight_of([Kind::Echo, Kind::Sent]));
-        let suits =
-            is_whole && new > 0 && repeated as f64 <= (new + repeated) as f64 * config.sharing.repeated_share_max;
-        let batches = suits.then(|| window.batches(&span, records.iter().map(|waiting| &waiting.record), config));
-        match batches
-            .flatten()
-            .filter(|all| all.iter().map(|it| it.listing.bytes.len()).sum::<usize>() <= wire_bytes_max)
+        match made.filter(|made| made.batches.iter().map(|it| it.listing.bytes.len()).sum::<usize>() <= wire_bytes_max)
         {
-            Some(batches) => {
+            Some(made) => {
                 probe!("sync: a link took a shared window");
+                if !is_whole {
+                    probe!("sync: a link took a shared window that began before its records");
+                }
                 self.close_window_over(&span);
-                batches.iter().for_each(|batch| self.queue.push_shared(batch.clone(), &self.priorities));
+                made.batches.iter().for_each(|batch| self.queue.push_shared(batch.clone(), &self.priorities));
             }
             None => self.add_all(&records, &span),
         }

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::Spans;
+use cellmesh_sim::TaskKind;
 use cellmesh_sync::{Counters, Pace};
 
 use crate::net::{Net, tag};
 use crate::oversize::noise;
-use crate::versions::Change;
+use crate::versions::{Change, FIRST_COUNT};
 
 const HOME: usize = 0;
 const SHIPS: Range<usize> = 1..7;
@@ -135,6 +136,50 @@ fn links_that_are_all_hurried_each_second_still_share() {
     let mut net = busy_fleet();
     let hurry = |net: &mut Net, step| SHIPS.filter(|_| step % 10 == 5).for_each(|ship| net.link(HOME, ship).hurry());
     assert!(count(&mut net, 50, hurry).iter().all(|sent| sent.shared_frames_sent >= 8));
+    finish(net);
+}
+
+#[test]
+fn the_ships_of_a_late_home_stay_in_their_shared_windows() {
+    let mut net = busy_fleet();
+    let hold_up = |net: &mut Net, step| net.hold(HOME, TaskKind::Send, step % 80 < 70);
+    for sent in count(&mut net, 160, hold_up) {
+        let own_tags = sent.tail_frames_sent - sent.shared_frames_sent;
+        assert!(sent.shared_frames_sent >= 2 && own_tags <= sent.shared_frames_sent, "{sent:?}");
+    }
+    finish(net);
+}
+
+#[test]
+fn links_with_little_memory_share_the_windows_of_a_key_that_keeps_changing() {
+    let mut net = fleet();
+    (net.config.share_bytes_min, net.config.share_bytes_max) = (128 << 10, 128 << 10);
+    for ship in SHIPS {
+        net.cut(HOME, ship);
+        connect(&mut net, ship);
+    }
+    let rewrite = |net: &mut Net, step: u64| {
+        let parts = Vec::from_iter(FIRST_COUNT + 10..=u8::MAX);
+        (0..4).for_each(|_| net.write(HOME, "{stock}:hot", Change::Count(0, parts.clone(), step.to_be_bytes().into())));
+    };
+    work(&mut net, 60, rewrite);
+    for sent in count(&mut net, 50, rewrite) {
+        assert_eq!((sent.shared_frames_sent, sent.tail_frames_sent), (5, 10));
+    }
+    finish(net);
+}
+
+#[test]
+fn a_link_that_is_out_of_step_takes_all_of_a_window_whose_items_repeat() {
+    let (mut net, last) = (busy_fleet(), SHIPS.end - 1);
+    let rejoin = |net: &mut Net, step| {
+        if step == 1 {
+            net.cut(HOME, last);
+            connect(net, last);
+        }
+    };
+    work(&mut net, 20, rejoin);
+    assert_eq!(net.counters(HOME, last).shared_frames_sent, 2);
     finish(net);
 }
 
