@@ -239,6 +239,8 @@ impl Level {
             self.period = backlog.map(|_| Period { started: now, ..Period::default() });
             self.effort = match backlog {
                 Some(means) => self.for_new_backlog(means),
+                // A backlog that was over before its link was judged leaves no mark.
+                None if self.bytes_are_dear && self.last_period.is_none() => Effort::Usual,
                 None if self.bytes_are_dear => self.effort.max(Effort::Light),
                 None => self.effort,
             };
@@ -365,6 +367,17 @@ mod tests {
         assert_eq!(first(7000, AMPLE), Effort::Usual);
         assert_eq!(first(600, Means { slowdown: 5.0, ..AMPLE }), Effort::Strongest);
         assert_eq!(first(70, Means { slowdown: 5.0, ..AMPLE }), Effort::Usual);
+    }
+
+    #[test]
+    fn windows_are_packed_as_usual_after_a_backlog_of_a_few_batches() {
+        let mut level = Level::new(true);
+        level.note_path(Path { round_trip: Duration::from_millis(70), ..Path::default() }, STEP);
+        let efforts = [Some(AMPLE), None].map(|backlog| {
+            level.note_batch(8000, backlog, STEP);
+            level.get()
+        });
+        assert_eq!(efforts, [Effort::Strong, Effort::Usual]);
     }
 
     #[test]
