@@ -83,7 +83,7 @@ proptest! {
     }
 
     #[test]
-    fn repeats(bytes in bytes_like(recap::repeat(log_block().content(), &Default::default()).unwrap().unwrap())) {
+    fn repeats(bytes in bytes_like(recap::repeat(log_block().content(), &[], &Default::default()).unwrap().unwrap())) {
         let _ = recap::read(&bytes);
     }
 

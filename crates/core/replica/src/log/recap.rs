@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use cellmesh_crdt::{Actor, Blob, Dot, Position, Version};
+use cellmesh_crdt::{Actor, Blob, Dot, Position, Unit, Version};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -77,18 +77,25 @@ impl Recap {
 
 /// The lines for a block's content. Releases before 0.7.0 cannot read one that repeats it.
 pub(crate) fn lines_of(content: &[u8], merged: &[Merged], config: &Config) -> Result<Option<Vec<u8>>, StorageError> {
-    let repeated = repeat(content, config)?;
+    let repeated = repeat(content, merged, config)?;
     if repeated.is_some() { Ok(repeated) } else { summarize(content, merged) }
 }
 
 /// The line that repeats a block's content, unless that would be too long.
-pub(crate) fn repeat(mut content: &[u8], config: &Config) -> Result<Option<Vec<u8>>, StorageError> {
-    let mut entries = Vec::new();
+pub(crate) fn repeat(mut content: &[u8], merged: &[Merged], config: &Config) -> Result<Option<Vec<u8>>, StorageError> {
+    let (mut entries, mut merged) = (Vec::new(), merged.iter());
+    let has_only_small_payloads = |merged: &Merged| {
+        let mut versions = merged.keys.iter().flat_map(|delta| &delta.units).flat_map(Unit::all_versions);
+        versions.all(|version| version.payload.len() < config.payload_apart_bytes_min)
+    };
     while !content.is_empty() {
         let (before, entry) = (content, Entry::take(&mut content)?);
+        let merged = matches!(entry.head, Head::Merge { .. }).then(|| merged.next()).flatten();
         match before.len() - content.len() {
-            bytes if bytes < config.payload_apart_bytes_min => entries.extend_from_slice(&before[..bytes]),
             REPEATED_ENTRY_BYTES_MAX.. => return Ok(None),
+            bytes if bytes < config.payload_apart_bytes_min || merged.is_some_and(has_only_small_payloads) => {
+                entries.extend_from_slice(&before[..bytes]);
+            }
             _ => {
                 let (mut keys, mut body): (Vec<_>, _) = (entry.keys().try_collect()?, Vec::new());
                 let parts = keys.iter_mut().flat_map(|delta| &mut delta.units).flat_map(|unit| &mut unit.parts);
