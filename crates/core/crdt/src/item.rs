@@ -9,10 +9,15 @@ use smallvec::SmallVec;
 use crate::chunks::gallop;
 use crate::{Blob, Border, Dot, Position, Span, overlap};
 
-/// The byte order of two names. The commonest name is empty, and glibc's `memcmp` for AVX-512 is very slow on that.
+/// The byte order of two names, mostly without a call of `memcmp`. The commonest name is empty, on which glibc's for AVX-512 is very
+/// slow, and those of a counter's hundreds of parts differ in their first word.
 #[inline]
 pub fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
-    if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
+    match (left.first_chunk(), right.first_chunk()) {
+        (Some(one), Some(other)) if one != other => u64::from_be_bytes(*one).cmp(&u64::from_be_bytes(*other)),
+        _ if left.is_empty() || right.is_empty() => left.len().cmp(&right.len()),
+        _ => left.cmp(right),
+    }
 }
 
 /// One live value of an item.
@@ -100,7 +105,7 @@ impl Unit {
     /// Its [counts](COUNTS).
     #[inline]
     pub fn counts(&self) -> &[Part] {
-        &self.parts[self.parts.partition_point(|part| !is_count(&part.name))..]
+        &self.parts[gallop(&self.parts, |part| !is_count(&part.name))..]
     }
 
     /// Whether this unit of a delta lists all its [counts](COUNTS).
