@@ -1,6 +1,6 @@
 # A clean stop loses a slow worker's jobs
 
-**Fixed, but for [a field cell's own pops](open-fixes2-3-a-ships-own-pop-never-goes-back.md). Found by** a model, as tester.
+**Fixed, [also for a field cell's own pops](open-fixes2-3-a-ships-own-pop-never-goes-back.md). Found by** a model, as tester.
 
 **Showed as** 96 to 522 of 1,000 jobs lost when a depot got SIGTERM while a worker was slow to read. Release 0.8.0 lost 607. Nothing was logged.
 

@@ -1,12 +1,13 @@
 # A ship's own pop never goes back after its hold is released
 
-**The regression is undone. The gap of 0.8.0 is open. Found by** a model, as tester.
+**Fixed. Found by** a model, as tester.
 
 **Showed as** 26 of 1,000 jobs missing after a slow worker at a holding ship closed its side, once the hold had been released. Release 0.8.0 sends such a client its replies.
 
 **Cause.** [The undoing of a cell's own pops](open-pops-not-undone-a-cells-own-pops.md) kept the replies back and made pledges of them. A return has no user, so the core refused it with `NOPERM` for ever.
 
-**Fix.** A field cell's own pop has no claim, as in 0.8.0. None of these was built:
+**Fix.** At first a field cell's own pop lost its claim again, and eight of the first 60 seeds of the play of jobs lost jobs by that. It now has one, and so has a waiting pop that any cell runs by itself.
+The loss came from keeping a reply back whose element could not be returned. So a claim says whether its element would go back, and the reply is kept back only then. A field cell's pledges hold up no release. None of these was built:
 
 | option | why not |
 | --- | --- |
@@ -14,8 +15,8 @@
 | The return goes as the pop's user | That user may have no right to push, and the ship would have to store a password. |
 | The release waits for the ship's pledges | A leaving cell takes no writes to the range, and the core takes none from it. It would also have to wait for unsent replies, which have no pledge yet. |
 
-**Cost, and what is left.** As in 0.8.0, such a pop loses its elements if its connection breaks or its cell stops before the reply has left.
+**Cost.** A waiting pop at a holding ship saves a pledge, and deletes it within half a second.
 
-**Test.** `one_winner::unsent::a_ships_own_pop_reaches_…` in `sessions`. It replaces the ship's half of the test of own pops.
+**Left.** If the reply cannot be sent and the hold ends before the return, the element stays in its pledge. That is logged, and it goes back when the ship holds the key again.
 
-**Marked test.** Eight of the first 60 seeds of the play of jobs lose jobs this way, and `seeds/jobs.rs` lists them. With such pops left out of the count, for one run, all 60 passed. The checker itself still counts them.
+**Tests.** `one_winner::unsent::a_pop_that_a_cell_runs_by_itself_…` and `a_ships_own_pop_reaches_…` in `sessions`, and all 60 seeds of `seeds/jobs.rs`.

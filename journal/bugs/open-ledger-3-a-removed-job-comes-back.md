@@ -1,12 +1,22 @@
 # open-ledger-3: a finished or cancelled job comes back with a lost pop
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/ledger`.
+**Fixed for removals at a depot that does not hear the leader. Found by** a model, as tester, on 0.8.0.
 
-A leader is cut off and paused as it runs a pop, which gets `UNCERTAIN`. At the next leader the job is still there, and another client takes it:
-a script leases it by `ZADD` and the worker ends it with `ZREM`, or a plain `ZREM` gives 1, or `MULTI; LRANGE; DEL; EXEC` drains it. When the first leader is back, so is the job. Each form: 3 of 3 runs, one of them by a lead script.
-So it was, once each, after a script's `LSET` and `EXPIRE 0`. Pops, moves, `LREM`, `LTRIM`, `RENAME`, and removals in scripts or under `WATCH` keep it away.
-The manual lets an element return to a key that was deleted meanwhile. Here the remover was shown that very element, and was told that it had removed it.
+**Showed as** a job that came back with a leader which had been cut off as it popped it. Another client had meanwhile taken it by a plain `ZREM`, by a script's lease and then `ZREM`, or by `MULTI; LRANGE; DEL; EXEC`. Each form did so in 3 of 3 runs.
 
-**Cause.** Only a decision notes what it takes (`session/src/work/executor.rs:659`), and only by `remove_unit` or `delete` (`types/src/entry/mod.rs:193`, `239`). So `find_takes` clears the pop, and `returns.rs` pushes the element anew.
+**Cause.** Only a decision noted what it took, so the homes cleared the pop and its element was pushed anew.
 
-`a_job_that_was_claimed_and_removed_comes_back_with_a_lost_pop.py`
+**Fix.** While a depot does not hear another home of a key, its other removals there note their takes too: `DEL`, `UNLINK`, those of lists and sorted sets, and any in a script. The same rule of dots judges them.
+
+| other option | why not |
+| --- | --- |
+| Note every removal | Each `ZREM` would write a note that lasts for days. |
+| Read the journal of removals | It does not say what a removal had seen, and it keeps those of a leader that has yielded. Both would lose jobs. |
+| Make such removals decisions | They would wait for a leader, and be refused in a fault. |
+
+**Cost.** Such a command looks up its key's homes. While one is silent it saves a note for each element, and pipelined ones on one key run singly.
+A deleted key counts as taking all its elements, as under a decision. So one that the silent leader alone had, and popped in vain, is not returned either.
+
+**Left.** The element still comes back if it is removed in the second before the leader's silence is noticed, at a ship, by a plain `EXPIRE 0` or a `SET` over its key, after 65,536 such removals, or beside a pop that was confirmed.
+
+**Tests.** `one_winner::returns::an_element_that_a_client_has_removed_without_a_decision_…` in `sessions`, and `tests/finds/ledger/a_job_that_was_claimed_and_removed_comes_back_with_a_lost_pop.py`.

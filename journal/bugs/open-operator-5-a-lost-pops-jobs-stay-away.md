@@ -1,10 +1,14 @@
 # open-operator-5: the jobs of a lost pop stay away once both of their homes were removed
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/operator`.
+**Fixed. Found by** a model, as tester, on 0.8.0.
 
-Rank B. Breaks P153. Script: `the_jobs_of_a_lost_pop_stay_away_once_both_homes_were_removed.py`. 3 of 3 with eight depots, and 1 of 4 with four.
+**Showed as** jobs that were still missing 70 s after their ship had linked again, in 3 of 3 runs with eight depots. Both homes had been drained and retired while it was dark.
 
-Both homes are drained and retired in turn while the ship is dark. The ship links again, and 70 s later the jobs are still missing. In 2 of 3 they came once the ship had used keys all over the ring, and so dialed the heir.
-By the code the pledge ends after a token's life.
+**Cause.** The ship called only the homes of the time of the pop. The last heir was another depot, and can ask only a ship that is linked to it.
 
-Cause: the ship calls only the homes of the time of the pop, and leaves retired ones out (`returns.rs:308`). The last heir is another depot (line 257), and asks only a ship that is linked to it (line 287).
+**Fix.** A pledge is [always at a present home](open-operator-3-a-drain-loses-a-lost-pops-jobs.md). An orphan's note also has its keys' positions, and the ship calls each home that those get. While an old home does not answer, the present ones are called with it.
+Release 0.8.0 reads that note as before.
+
+**Left.** An orphan that 0.8.0 has noted has no positions. If all its homes are replaced, its elements come when the ship next uses the heir.
+
+**Tests.** `one_winner::returns::a_ship_calls_the_home_…` in `sessions`, and `tests/finds/operator/the_jobs_of_a_lost_pop_stay_away_once_both_homes_were_removed.py`.

@@ -24,7 +24,7 @@ Both were races with the handover, which now waits for them (`Pledges::bind_to`)
 | confirmed | its end, or its note's saying so. That is saved after 1 to 1.5 s, so no usual pop pays for it |
 | of an earlier run | the other cells' takes, which are now asked for before the client's cell answers |
 | never confirmed | its return |
-| any, at a drained cell | its heir. The note names that first, so a restart sends it to no second one |
+| any, at first only at a drained cell and [now at each](open-operator-3-a-drain-loses-a-lost-pops-jobs.md) | its heir. The note names that first, so a restart sends it to no second one |
 
 A move waits for a dark ship only if two leaders were unsure of one element, and the other's client is there. It then only keeps the old home's copy for longer.
 

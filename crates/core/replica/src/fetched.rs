@@ -4,7 +4,7 @@ use cellmesh_crdt::{Now, Position, Span, Spans, Vector};
 
 use crate::{Refusal, Replica};
 
-pub(crate) type BondTest = Box<dyn Fn(&Span, bool) -> bool + Send + Sync>;
+pub(crate) type BondTest = Box<dyn Fn(&Span) -> bool + Send + Sync>;
 pub(crate) type FetchedMerger = Box<dyn Fn(&Span, Now) -> Result<bool, Refusal> + Send + Sync>;
 
 /// An upper bound on the fetched writes, in any key.
@@ -76,13 +76,13 @@ impl Replica {
     }
 
     /// Sets what [`Self::is_bound_to`] calls. Only the sessions know what the notes mean.
-    pub fn judge_notes_by(&self, test: impl Fn(&Span, bool) -> bool + Send + Sync + 'static) {
+    pub fn judge_notes_by(&self, test: impl Fn(&Span) -> bool + Send + Sync + 'static) {
         *self.health.bond_test.write() = Some(Box::new(test));
     }
 
     /// Whether notes about the span must be settled or handed over before the cell leaves it.
-    pub fn is_bound_to(&self, span: &Span, is_drained: bool) -> bool {
-        self.health.bond_test.read().as_ref().is_some_and(|test| test(span, is_drained))
+    pub fn is_bound_to(&self, span: &Span) -> bool {
+        self.health.bond_test.read().as_ref().is_some_and(|test| test(span))
     }
 
     /// Merges the carbons and some of the fetched keys in a span that the cell is leaving, and returns whether any such keys are left.

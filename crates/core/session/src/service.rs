@@ -90,8 +90,9 @@ impl Service {
         let executor = Arc::new(Executor::new(setup)?);
         executor.is_field().then(|| executor.watch_for_spent()).transpose()?;
         let weak = Arc::downgrade(&executor);
-        executor.replica.judge_notes_by(move |span, is_drained| {
-            weak.upgrade().is_some_and(|it| it.leaders.deciding.pledges.bind_to(span, is_drained))
+        // No cell takes a field cell's pledges over.
+        executor.replica.judge_notes_by(move |span| {
+            weak.upgrade().is_some_and(|it| !it.is_field() && it.leaders.deciding.pledges.bind_to(span))
         });
         let (own, ahead) = (executor.clone(), executor.ahead.clone());
         let forwarding = cellmesh_forward::Setup {
@@ -140,6 +141,7 @@ impl Service {
             self.executor.ahead.set_holds(held_by);
             if let Some(map) = view.map.as_ref().filter(|_| self.executor.is_field()) {
                 self.executor.replica.set_core_cells(map.cells().map(|cell| (cell.name(), cell.is_core())));
+                self.executor.call_new_homes(map);
             }
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading)

@@ -30,7 +30,7 @@ pub trait Precedence {
     fn hand_out(&self, push: Dot, age_ms: u64, precedents: Vec<Precedent>) -> bool;
 
     /// Takes a list's or a sorted set's unit that is about to be removed, or none if their whole key is.
-    fn note_removal(&self, unit: Option<&Unit>);
+    fn note_removal(&self, key: &[u8], unit: Option<&Unit>);
 
     /// Takes such a unit once more, if a pop or a move is to give its element.
     fn note_pop(&self, popped: Popped, unit: &Unit, closings: &[Closing]);

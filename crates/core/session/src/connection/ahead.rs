@@ -14,7 +14,7 @@ use itertools::Itertools;
 
 use super::{Next, Session};
 pub(crate) use crate::wire::Reads;
-use crate::work::{Executor, Work, encode_request};
+use crate::work::{Executor, Script, Step, Work, encode_request};
 
 /// The reply to a read that would break the promise of its mode.
 pub(crate) const BEHIND_A_BACKLOG: &str =
@@ -24,6 +24,11 @@ impl Work {
     /// The work for a command's request, for a replica that may have to fetch first.
     pub(super) fn of_command(command: &Command, args: &[&[u8]], mode: ReadMode) -> Self {
         let request = encode_request(args);
+        if command.is_write && command.can_be_undone() {
+            // Only a script can carry a claim.
+            let (steps, reads) = (vec![Step::Command(request)], Reads::of_command(command, args, mode));
+            return Self::Script(Script { steps, reads, ..Default::default() }.into());
+        }
         if mode != ReadMode::Local && command.reads(args) { Self::Read(request, mode) } else { Self::Command(request) }
     }
 }

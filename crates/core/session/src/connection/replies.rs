@@ -267,7 +267,7 @@ impl Replies {
         let Awaited { basis, mut parts, join, protocol, following, unsaved, held_bytes, .. } = awaited;
         let claim = self.open_claims.pop_front_if(|(number, _)| *number == self.first_awaited);
         let mut claim = claim.map(|(_, claim)| claim).filter(|claim| claim.taken() == Taken::InReply);
-        if claim.take_if(|_| !self.gives_elements).is_some() {
+        if claim.take_if(|claim| !self.gives_elements && claim.can_be_withheld()).is_some() {
             parts[0] = None;
         }
         self.first_awaited += 1;

@@ -40,9 +40,10 @@ impl UnsentClaims {
         }
     }
 
-    /// The replies that start at this offset or later.
+    /// The replies that start at this offset or later, and whose elements would go back.
     pub fn replies_from(&self, offset: usize) -> impl Iterator<Item = Range<usize>> {
-        self.0.iter().filter_map(move |(place, _)| Some(place.start.filter(|start| *start >= offset)?..place.end))
+        let withheld = self.0.iter().filter(|(_, claim)| claim.can_be_withheld());
+        withheld.filter_map(move |(place, _)| Some(place.start.filter(|start| *start >= offset)?..place.end))
     }
 
     /// Drops those for whose replies errors now stand in, and moves the others with theirs.

@@ -36,6 +36,8 @@ pub(crate) struct Silence {
     resumed_uptime: Duration,
     /// Since when each cell has been silent, if it is. One that is not listed has been since the start.
     since: BTreeMap<CellId, Option<Duration>>,
+    /// How many removed elements have been noted for the sake of each since then.
+    take_counts: BTreeMap<CellId, usize>,
     round_trips: BTreeMap<CellId, Duration>,
     timed_out: BTreeSet<CellId>,
     /// When a core cell last answered a dial. Any may carry a link to the others.
@@ -48,6 +50,16 @@ impl Silence {
         let since = self.since.entry(cell.clone()).or_insert(Some(Duration::ZERO));
         *since = (!is_heard).then(|| since.unwrap_or(self.run_time));
         self.timed_out.remove(cell);
+        is_heard.then(|| self.take_counts.remove(cell));
+    }
+
+    /// How many takes have been noted for a cell's sake, unless it is heard.
+    pub(super) fn takes_while_silent(&self, cell: &CellId) -> Option<usize> {
+        (self.since.get(cell) != Some(&None)).then(|| self.take_counts.get(cell).copied().unwrap_or(0))
+    }
+
+    pub(super) fn count_takes(&mut self, cell: &CellId, count: usize) {
+        *self.take_counts.entry(cell.clone()).or_default() += count;
     }
 
     pub fn note_round_trip(&mut self, cell: &CellId, round_trip: Duration) {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, CellId, Now, Position, probe};
+use cellmesh_map::Map;
 use cellmesh_replica::{Lsn, Note, Refusal};
 use cellmesh_types::{Command, Look};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub(crate) struct Claims {
     unsaved: Mutex<BTreeMap<Ticket, Fate>>,
     /// The homes that may have a pledge for an orphan of this field cell. They cannot ask until it has dialed them.
     pub uncalled: Mutex<BTreeSet<CellId>>,
+    /// Where its orphans' keys lie, with all homes that it has known there. A pledge moves with its range.
+    homes: Mutex<BTreeMap<Position, BTreeSet<CellId>>>,
 }
 
 /// A pop, or one look of one that waits. It becomes an orphan if it is dropped before its reply has left the cell.
@@ -33,6 +36,8 @@ pub(crate) struct Claim {
     executor: Arc<Executor>,
     ticket: Ticket,
     positions: SmallVec<[Position; 2]>,
+    /// Whether a leader runs it, and not this cell by itself.
+    is_decided: bool,
     taken: Taken,
     /// What a pop has removed that has run here with no pledge. It gets one only if it becomes an orphan.
     unpledged: Option<Box<Popping>>,
@@ -48,22 +53,24 @@ pub(crate) enum Taken {
 }
 
 impl Claim {
-    /// Gives a command's job a claim, if it is a pop that a leader decides.
+    /// Gives a command's job a claim, if it is a pop that can be undone.
     #[inline]
     pub fn open(executor: &Arc<Executor>, (command, job): (&Command, &mut Job)) -> Option<Self> {
         let Work::Script(script) = &mut job.work else { return None };
-        (script.decided_at.is_some() && command.can_be_undone()).then(|| {
+        command.can_be_undone().then(|| {
             let (executor, ticket, positions) = (executor.clone(), executor.tokens.new_ticket(), job.positions.clone());
             executor.claims.unsaved.lock().insert(ticket, Fate::Open);
             script.steps.push(Step::Claim(ticket));
-            Self { executor, ticket, positions, taken: Taken::Unknown, unpledged: None, is_settled: false }
+            let is_decided = script.decided_at.is_some();
+            Self { executor, ticket, positions, is_decided, taken: Taken::Unknown, unpledged: None, is_settled: false }
         })
     }
 
     /// That of a pop which this cell has run by itself. Its elements are in its reply.
     pub fn of_own(executor: &Arc<Executor>, popping: Popping) -> Self {
+        let positions = [Position::of(&popping.0.key)].into_iter().collect();
         let (executor, ticket, unpledged) = (executor.clone(), executor.tokens.new_ticket(), Some(popping.into()));
-        Self { executor, ticket, positions: SmallVec::new(), taken: Taken::InReply, unpledged, is_settled: false }
+        Self { executor, ticket, positions, is_decided: false, taken: Taken::InReply, unpledged, is_settled: false }
     }
 
     /// Takes the outcome of its job. An error says that nothing was taken only if nothing was written.
@@ -80,6 +87,12 @@ impl Claim {
         self.is_settled = self.taken == Taken::Nothing;
     }
 
+    /// Whether its elements would go back. The core takes none from a field cell that holds their key no more.
+    pub fn can_be_withheld(&self) -> bool {
+        let is_served = |at: &Position| self.executor.view.load().serves(*at);
+        self.is_decided || !self.executor.is_field() || self.positions.iter().all(is_served)
+    }
+
     pub fn taken(&self) -> Taken {
         self.taken
     }
@@ -93,11 +106,19 @@ impl Claim {
     fn save_orphan(&self) -> Result<Lsn, Refusal> {
         probe!("session: a pop is an orphan");
         let (executor, view) = (&self.executor, self.executor.view.load());
-        let ranges = view.map.iter().flat_map(|map| self.positions.iter().map(|at| map.range_at(*at)));
-        let homes = ranges.flat_map(|range| range.active_homes()).filter(|_| executor.is_field());
-        let homes = BTreeSet::from_iter(homes.cloned());
-        let value = Some(executor.tokens.lasting(&homes));
-        executor.claims.uncalled.lock().extend(homes);
+        let positions = if executor.is_field() && self.is_decided { &self.positions[..] } else { &[] };
+        let ranges = view.map.iter().flat_map(|map| positions.iter().map(|at| map.range_at(*at)));
+        let homes = BTreeSet::from_iter(ranges.flat_map(|range| range.active_homes()).cloned());
+        let value = Some(executor.tokens.lasting(&(&homes, positions)));
+        executor.claims.call(homes, positions);
+        // The map may have changed meanwhile.
+        executor
+            .view
+            .load()
+            .map
+            .iter()
+            .filter(|it| view.map.as_ref().is_none_or(|old| old.version() != it.version()))
+            .for_each(|map| executor.call_new_homes(map));
         executor.leaders.deciding.pledges.stir();
         executor.replica.put_notes_in_reserve(vec![Note { name: orphan_name(self.ticket), value }])
     }
@@ -118,11 +139,38 @@ impl Drop for Claim {
     }
 }
 
+impl Claims {
+    fn call(&self, homes: BTreeSet<CellId>, positions: &[Position]) {
+        positions.iter().for_each(|at| self.homes.lock().entry(*at).or_default().extend(homes.iter().cloned()));
+        self.uncalled.lock().extend(homes);
+    }
+}
+
 impl Executor {
+    /// Has a field cell call the homes that its orphans' keys have got since.
+    pub fn call_new_homes(&self, map: &Map) {
+        for (position, known) in &mut *self.claims.homes.lock() {
+            for home in map.range_at(*position).active_homes().filter(|home| known.insert((*home).clone())) {
+                self.claims.uncalled.lock().insert(home.clone());
+                self.leaders.deciding.pledges.stir();
+            }
+        }
+    }
+
+    /// A home has not answered its call. It may yet leave a pledge to the present homes, so those are called with it.
+    pub fn call_again(&self, home: CellId) {
+        let (view, homes) = (self.view.load(), self.claims.homes.lock());
+        let positions = homes.iter().filter(|(_, known)| known.contains(&home));
+        let ranges = positions.filter_map(|(at, _)| Some(view.map.as_ref()?.range_at(*at)));
+        self.claims.uncalled.lock().extend(ranges.flat_map(|range| range.active_homes()).chain([&home]).cloned());
+    }
+
     /// Takes up the orphans of a field cell's earlier runs.
     pub(super) fn reopen_claims(&self) -> Result<(), Refusal> {
         for (_, value) in self.replica.notes(ORPHAN_PREFIX, b"", if self.is_field() { usize::MAX } else { 0 })? {
-            self.claims.uncalled.lock().extend(self.tokens.value_of::<BTreeSet<CellId>>(&value)?);
+            // The positions follow the homes, unless a leader has been told or release 0.8.0 has made the note.
+            let positions = self.tokens.value_of::<(BTreeSet<CellId>, Vec<Position>)>(&value).unwrap_or_default().1;
+            self.claims.call(self.tokens.value_of(&value)?, &positions);
         }
         Ok(())
     }

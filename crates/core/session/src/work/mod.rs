@@ -34,7 +34,7 @@ use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage, Source};
 pub(crate) use claims::{Claim, Claims, Taken};
-pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
+pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply, removes_elements};
 pub(crate) use parking::{Attendant, Parking};
 pub(crate) use programs::{FirstKey, Program};
 pub(crate) use reach::{FOREIGN_KEY, Gate};

@@ -117,8 +117,7 @@ struct Try {
     handout: Handout,
     /// By their queues, the writes that made the elements which it hands out.
     given: Vec<(Position, Vector)>,
-    /// The elements that the running command has taken, and those of the earlier ones with where their keys lie.
-    removed: Vec<Removed>,
+    /// The elements that it has taken, with where their keys lie.
     taken: Vec<(Position, Removed)>,
     /// What puts back those that are to be pledged, and each of them as `taken` has it.
     pledged: Option<(Undoing, Vec<u64>)>,
@@ -179,17 +178,6 @@ impl Precedents {
         }
     }
 
-    /// Says that a command has run, and which of its keys the script has changed.
-    #[inline]
-    pub fn note_takes<'a>(&self, changed: impl Iterator<Item = &'a [u8]>) {
-        if self.lists_takes.get() {
-            self.change(|State { this_try: Try { removed, taken, .. }, .. }| {
-                let removed = std::mem::take(removed);
-                taken.extend(changed.flat_map(|key| std::iter::repeat(Position::of(key)).zip(removed.iter().copied())));
-            });
-        }
-    }
-
     /// The elements that this try has taken, in order.
     pub fn taken(&self) -> Vec<(Position, Removed)> {
         self.change(|state| std::mem::take(&mut state.this_try.taken))
@@ -206,7 +194,7 @@ impl Precedents {
     #[inline]
     pub fn forget_pops(&self) {
         if let Some(State { this_try, .. }) = self.state.borrow_mut().as_deref_mut() {
-            (this_try.pledged, this_try.spent) = Default::default();
+            (this_try.pledged, this_try.spent, this_try.taken) = Default::default();
         }
     }
 
@@ -415,9 +403,9 @@ impl Precedence for Judge<'_> {
     }
 
     #[inline]
-    fn note_removal(&self, unit: Option<&Unit>) {
+    fn note_removal(&self, key: &[u8], unit: Option<&Unit>) {
         if self.0.lists_takes.get() {
-            self.0.change(|state| state.this_try.removed.push(Removed::of(unit)));
+            self.0.change(|state| state.this_try.taken.push((Position::of(key), Removed::of(unit))));
         }
     }
 

@@ -202,10 +202,10 @@ impl<'a> Entry<'a> {
     #[inline]
     fn remove_unit_of(&mut self, name: &[u8], popped: Option<Popped>) -> bool {
         let is_element = matches!(Kind::named(name), Some(Kind::List | Kind::Ranked));
-        let precedence = self.precedence.filter(|_| is_element);
+        let (precedence, name_of_key) = (self.precedence.filter(|_| is_element), self.name);
         let was_there = self.read(name, |unit, closings| {
             value::is_visible(unit, closings).then(|| {
-                precedence.inspect(|it| it.note_removal(Some(unit)));
+                precedence.inspect(|it| it.note_removal(name_of_key, Some(unit)));
                 if let Some((precedence, popped)) = precedence.zip(popped) {
                     precedence.note_pop(popped, unit, closings);
                     precedence.note_given(popped.key, unit);
@@ -257,7 +257,7 @@ impl<'a> Entry<'a> {
         if let Some(precedence) =
             self.precedence.filter(|_| existed && (self.tags.has(Kind::List) || self.tags.has(Kind::Ranked)))
         {
-            precedence.note_removal(None);
+            precedence.note_removal(self.name, None);
         }
         if existed || self.tags.has_expiry() || self.survivors.is_some() || self.has_lost_edits() || self.has_losers() {
             self.set_deleting(true);

@@ -216,6 +216,18 @@ impl Executor {
         Ok(())
     }
 
+    /// The writes of core cells that this cell's next write in the span will have seen.
+    pub(super) fn seen_of_core(&self, map: &Map, span: &Span) -> Vector {
+        let known = self.knowledge_shown(span).least(span);
+        Vector::from_iter(map.cells().filter(|cell| cell.is_core()).flat_map(|cell| known.dots_of(cell.name())))
+    }
+
+    /// A dot that no earlier write of this run in the span reaches.
+    pub(super) fn next_dot_in(&self, span: &Span) -> Dot {
+        let actor = self.replica.actor();
+        Dot { actor, sequence: self.replica.latest(span).0.most(span).get(actor) + 1 }
+    }
+
     /// Prepares the notes of a decision, which may be under a token that `origin` took. Ask [`Mandate::holds`] after it.
     pub fn take_minutes(
         &self,
@@ -226,13 +238,9 @@ impl Executor {
     ) {
         let view = self.view.load();
         let Some(map) = view.map.as_ref().filter(|_| mandate.needs_copy()) else { return };
-        let seen_in = |span: &Span| {
-            let known = self.knowledge_shown(span).least(span);
-            Vector::from_iter(map.cells().filter(|cell| cell.is_core()).flat_map(|cell| known.dots_of(cell.name())))
-        };
+        let seen_in = |span: &Span| self.seen_of_core(map, span);
         let span_of = |key: &Blob| Border::around_key(Position::of(key), key);
-        let actor = self.replica.actor();
-        let next_in = |span: &Span| Dot { actor, sequence: self.replica.latest(span).0.most(span).get(actor) + 1 };
+        let next_in = |span: &Span| self.next_dot_in(span);
         let (minutes, mut noted) = (&mut mandate.minutes, BTreeSet::new());
         for (seat, key) in &mandate.seats {
             let mut state = seat.state.lock();

@@ -171,10 +171,9 @@ impl Pledges {
         self.all.lock().get(&id).is_some_and(|it| !it.is_sure())
     }
 
-    /// Whether one could be lost if this cell ceased to be a home of the span now. A drained cell may then be retired at once.
-    pub fn bind_to(&self, span: &Span, is_drained: bool) -> bool {
-        let binds = |it: &Pledged| !it.has_rival && (is_drained || !it.is_saved_as_sure);
-        self.all.lock().values().any(|it| binds(it) && span.contains(&Border::before(it.position)))
+    /// Whether one could be lost if this cell ceased to be a home of the span now. A cell with no range may be retired at once.
+    pub fn bind_to(&self, span: &Span) -> bool {
+        self.all.lock().values().any(|it| !it.has_rival && span.contains(&Border::before(it.position)))
     }
 
     /// Whether any such lies in the stretch.
@@ -187,14 +186,14 @@ impl Executor {
     /// Saves the pledge of a pop that has taken these elements, and still has its keys locked.
     pub fn pledge(
         &self,
-        mandate: &Mandate,
+        mandate: Option<&Mandate>,
         (origin, claim): (&CellId, Ticket),
         (undoing, elements, precedents): Popping,
         notes: &mut Notes,
         now: Now,
     ) -> Pledged {
         let (position, run) = (Position::of(&undoing.key), self.replica.actor());
-        let (grounds, stands) = mandate.minutes.pending.as_ref().and_then(|it| it.grounds_at(position)).unzip();
+        let (grounds, stands) = mandate.and_then(|it| it.minutes.pending.as_ref()?.grounds_at(position)).unzip();
         let (origin, is_sure) = (origin.clone(), grounds.is_none());
         let pledge = Pledge { origin, claim, run, grounds, undoing, elements, precedents, is_sure, heir: None };
         notes.put(&pledge_name(claim.of(&pledge.origin)), Some(self.tokens.outlasting(&pledge, now)));
@@ -272,7 +271,7 @@ impl Executor {
         ids.iter().for_each(|id| _ = all.remove(id));
     }
 
-    /// Takes over the pledges of a drained cell. Their pops have no rivals.
+    /// Takes over the pledges of a cell that leaves their ranges. Their pops have no rivals.
     pub fn inherit_pledges(&self, values: &[Blob], now: Now) -> Result<Ran, Stop> {
         let as_own = |pledge| Pledge { grounds: None, is_sure: true, heir: None, ..pledge };
         let pledges = values.iter().map(|value| postcard::from_bytes(value).map(as_own));

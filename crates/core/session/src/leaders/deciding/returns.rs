@@ -7,7 +7,7 @@
 //! Only a home can take the second step, and a dark ship may be asked days later. So a pledge that lasts is saved as confirmed, or if a
 //! restart has forgotten that, takes that step first. Its cell leaves the key's range only after that.
 //!
-//! A drained cell may then be retired. So it first leaves its pledges to an *heir*.
+//! It may then be retired, and a ship calls only its key's homes. So it first leaves its pledges to one of those, the *heir*.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Dot, Now, probe};
 use cellmesh_forward::succession_at;
-use cellmesh_map::{Map, Standing};
+use cellmesh_map::{Map, Standing, Status};
 
 use super::case::Case;
 use super::doubts::Grounds;
@@ -199,7 +199,7 @@ impl Returns {
             }
             Question::Call => {
                 if matches!(outcome, Outcome::Failed(_)) {
-                    executor.claims.uncalled.lock().insert(cell);
+                    executor.call_again(cell);
                 }
             }
         }
@@ -233,15 +233,15 @@ impl Returns {
         );
     }
 
-    /// Sends the next of a drained cell's pledges to their heirs, each once its disk says which that is.
+    /// Sends the next of the pledges of ranges that this cell has left to their heirs, each once its disk says which that is.
     fn bequeath(&self, executor: &Executor, map: &Map, now: Now) -> Vec<(Work, CellId, Question)> {
         let is_drained = |cell: &CellId| map.cell(cell).is_some_and(|it| it.standing == Standing::Drained);
         let is_retired = |cell: &CellId| map.cell(cell).is_none_or(|it| it.is_retired());
         let has_left = |at| map.range_at(at).active_homes().all(|home| *home != executor.cell);
-        let is_leaving = is_drained(&executor.cell);
         let mut all = executor.leaders.deciding.pledges.all.lock();
         all.values_mut().for_each(|it| _ = it.heir.take_if(|heir| is_retired(heir)));
-        let is_due = |it: &Pledged| it.heir.is_some() || (is_leaving && it.is_sure() && has_left(it.position));
+        let is_due =
+            |it: &Pledged| it.heir.is_some() || (!executor.is_field() && it.is_sure() && has_left(it.position));
         let due = all.iter().filter(|(id, it)| is_due(it) && !self.is_orphan(id));
         let due = Vec::from_iter(due.map(|(id, it)| (*id, it.position, it.heir.clone(), it.lsn)));
         drop(all);
@@ -253,9 +253,10 @@ impl Returns {
                 continue;
             };
             let Some(heir) = heir else {
-                // A ship calls the homes that its key had at the pop.
-                let mut homes = pledge.grounds.iter().flat_map(Grounds::homes).chain(succession_at(map, position));
-                if let Some(heir) = homes.find(|home| !is_drained(home) && !is_retired(home)) {
+                // A ship of release 0.8.0 calls only the homes that its key had at the pop.
+                let is_new = |home: &&CellId| pledge.grounds.iter().flat_map(Grounds::homes).all(|old| old != *home);
+                let homes = succession_at(map, position).into_iter().filter(|it| !is_drained(it) && !is_retired(it));
+                if let Some(heir) = homes.min_by_key(is_new) {
                     drop(executor.save_as_sure(id, Some(heir.clone()), now));
                 }
                 continue;
@@ -341,7 +342,10 @@ impl Returns {
             }
             let position = case.pledged.position;
             let is_served = executor.view.load().serves(position);
-            let home = if is_served { Some(&executor.cell) } else { succession_at(map, position).first().copied() };
+            // A cell that has just started may alone have the last piece, so it waits until it serves the key again.
+            let stays = map.range_at(position).member(&executor.cell).is_some_and(|it| it.status != Status::Leaving);
+            let other = || succession_at(map, position).first().copied().filter(|_| !stays);
+            let home = if is_served { Some(&executor.cell) } else { other() };
             match (case.next_return(executor), home) {
                 (None, _) => self.end(executor, id),
                 (Some(work), Some(home)) => {

@@ -1,21 +1,23 @@
 //! Which elements a leader has taken from lists and sorted sets while another home may have had an unconfirmed pop there.
 //!
 //! That home [returns](super::returns) an element only if no such *take* names it, since it would have a second winner otherwise.
-//! Takes are noted where [rivals](super::doubts) are, in their decisions' own records.
+//! Takes are noted where [rivals](super::doubts) are, in their decisions' own records. A removal that is no decision
+//! notes its takes while its cell does not hear another home.
 //!
 //! Two homes may both be about to return one element. The one with the later name then asks first, and withdraws its take if it yields.
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Dot, Now, Position, Unit, Vector};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Now, Position, Unit, Vector};
 use cellmesh_replica::{Lsn, Notes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Mandate;
 use super::lease::{Seat, SeatState};
+use super::{Mandate, other_homes};
 use crate::wire::{Doubted, Elements, Ticket};
+use crate::work::precedents::Precedents;
 use crate::work::{Executor, Ran, Stop};
 
 /// They read as notes of tokens whose user has no name, and so are deleted when those are.
@@ -26,6 +28,8 @@ const WHOLE_KEY: u64 = 0;
 const WHOLE_HASH_SLOT: u64 = 1;
 /// Once a lease has noted so many in a hash slot, it leaves out the elements that no earlier leader can have had.
 const TAKES_MAX: usize = 1 << 14;
+/// While one home is not heard, removals that are no decisions note at most so many.
+const PLAIN_TAKES_MAX: usize = 1 << 16;
 
 /// The value of a take's note.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +60,9 @@ impl Removed {
 
 /// A key of a decision at which takes are to be noted.
 pub(super) type Watched = (Position, Arc<Seat>, Take);
+
+/// A key of other work at which they are, with the home that is not heard.
+pub(crate) struct Unheard(Position, CellId, Take);
 
 /// The name of a take's note. The ticket only tells it from others.
 pub(super) fn take_name(at: Position, element: u64, ticket: Ticket) -> Blob {
@@ -104,6 +111,39 @@ impl Executor {
             for element in elements {
                 notes.put(&take_name(*at, element, ticket), Some(value.clone()));
             }
+        }
+    }
+
+    /// Those of these keys at which a home may have made a pop that this cell cannot hear of. Ask before they are locked.
+    pub fn unheard_homes_of(&self, keys: &[&[u8]]) -> Vec<Unheard> {
+        let view = self.view.load();
+        let Some(map) = view.map.as_ref().filter(|_| !self.is_field()) else { return Vec::new() };
+        let unheard = |key: &&[u8]| {
+            let (at, silence) = (Position::of(key), self.leaders.silence.lock());
+            let has_room = |home: &&CellId| silence.takes_while_silent(home).is_some_and(|it| it < PLAIN_TAKES_MAX);
+            let home = other_homes(map.range_at(at), &self.cell).find(has_room)?.clone();
+            drop(silence);
+            let span = Border::around_key(at, key);
+            Some(Unheard(
+                at,
+                home,
+                Take { dot: self.next_dot_in(&span), seen: self.seen_of_core(map, &span), pledge: None },
+            ))
+        };
+        keys.iter().filter_map(unheard).collect()
+    }
+
+    /// Notes what work that is no decision has removed there. It must still have its keys locked.
+    #[inline]
+    pub fn note_plain_takes(&self, unheard: &[Unheard], precedents: &Precedents, notes: &mut Notes, now: Now) {
+        if unheard.is_empty() {
+            return;
+        }
+        let taken = precedents.taken().into_iter().take(PLAIN_TAKES_MAX).into_group_map();
+        for (Unheard(at, home, take), taken) in unheard.iter().filter_map(|it| Some((it, taken.get(&it.0)?))) {
+            self.leaders.silence.lock().count_takes(home, taken.len());
+            let (value, ticket) = (self.tokens.outlasting(take, now), self.tokens.new_ticket());
+            taken.iter().for_each(|it| notes.put(&take_name(*at, it.element, ticket), Some(value.clone())));
         }
     }
 

@@ -31,11 +31,18 @@ fn fill(world: &mut World, cell: &str, is_list: bool, (count, bytes): (usize, us
     world.pass(SECOND);
 }
 
-/// Has the first home leave `{q}`. Its returns then take a link, and so some time.
+/// Has the first home leave `{q}`. The second inherits its pledges.
 fn move_from(world: &mut World, homes: [&str; 2]) {
     let (slot, to) = (world.slot_of("{q}"), core_besides(homes).into());
     world.command(Change::Move { slot, from: homes[0].into(), to });
     world.pass(SECOND * 90);
+}
+
+/// A step in which the cell's log commits once, so that its returns take some time.
+fn step_with_one_commit(world: &mut World, cell: &str) {
+    world.stick_disk(cell, true);
+    world.step();
+    world[cell].replica.write_log().unwrap();
 }
 
 fn given_up_count(world: &mut World, cell: &str) -> usize {
@@ -75,18 +82,20 @@ fn no_piece_goes_back_twice_however_often_its_leader_restarts() {
     drop(connection);
     let (mut restart_count, end) = (0, world.sim.now + SECOND * 300);
     let written = |world: &World| CORES.map(|cell| world[cell].replica.last_dot());
-    while pledge_count(&world, first) > 0 {
+    while pledge_count(&world, second) > 0 {
         let begun = written(&world);
-        while written(&world) == begun && pledge_count(&world, first) > 0 {
+        while written(&world) == begun && pledge_count(&world, second) > 0 {
             assert!(world.sim.now < end, "the return has stopped");
-            world.step();
+            step_with_one_commit(&mut world, second);
         }
-        world.reboot(first);
+        world.reboot(second);
         restart_count += 1;
     }
+    world.stick_disk(second, false);
     world.pass(SECOND * 20);
     assert!(restart_count >= 12, "{restart_count}");
-    assert!(world.run_at(second, "LRANGE {q} 0 -1") == before);
+    let after = world.run_at(second, "LRANGE {q} 0 -1");
+    assert!(after == before, "{}", after.replace('x', ""));
 }
 
 /// The last release would take a first piece for the whole.
@@ -133,7 +142,7 @@ fn the_ids_of_a_large_return_still_wait_for_their_jobs() {
 #[test]
 fn thousands_of_orphans_go_back_in_order_and_only_so_many_at_a_time() {
     let mut world = World::meshed(2);
-    let homes @ [first, _] = homes_of(&world, "{q}");
+    let homes @ [first, second] = homes_of(&world, "{q}");
     fill(&mut world, first, true, (3000, 1));
     let before = world.run_at(first, "LRANGE {q} 0 -1");
     let mut connection = await_reply(&mut world, FIELD, false, &"LPOP {q}\n".repeat(3000));
@@ -143,14 +152,15 @@ fn thousands_of_orphans_go_back_in_order_and_only_so_many_at_a_time() {
     }
     move_from(&mut world, homes);
     drop(connection);
-    assert_eq!(pledge_count(&world, first), 3000);
+    assert_eq!(pledge_count(&world, second), 3000);
     let written = |world: &World| CORES.iter().map(|cell| world[*cell].replica.last_dot().sequence).sum::<u64>();
     let mut most = 0;
     for _ in 0..1000 {
         let earlier = written(&world);
-        world.step();
+        step_with_one_commit(&mut world, second);
         most = most.max(written(&world) - earlier);
     }
+    world.stick_disk(second, false);
     assert!(world.run_at(first, "LRANGE {q} 0 -1") == before);
     assert!(most <= 600, "{most} returns ran at once");
 }

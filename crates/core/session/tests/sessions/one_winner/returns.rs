@@ -177,6 +177,29 @@ fn a_member_that_the_next_leader_has_given_does_not_go_back() {
 }
 
 #[test]
+fn an_element_that_a_client_has_removed_without_a_decision_does_not_go_back() {
+    let cases = [
+        (RANKED, "ZREM {q} a", "ZRANGE {q} 0 -1", "[b c d]"),
+        (RANKED, "ZADD {q} 9 a; ZREM {q} a", "ZRANGE {q} 0 -1", "[b c d]"),
+        (RANKED, "ZREM {q} c; ZREM {q} d; ZREM {q} a; ZREM {q} x", "ZRANGE {q} 0 -1", "[b]"),
+        (RANKED, "ZREMRANGEBYSCORE {q} 2 3", "ZRANGE {q} 0 -1", "[a d]"),
+        (RANKED, "MULTI; ZREM {q} b; INCR {q}n; EXEC", "ZRANGE {q} 0 -1", "[a c d]"),
+        (LIST, "DEL {q}", "LRANGE {q} 0 -1", "[]"),
+        (LIST, "MULTI; LRANGE {q} 0 -1; UNLINK {q}; EXEC", "LRANGE {q} 0 -1", "[]"),
+        (LIST, "MESH READS LOCAL; LPOP {q}", "LRANGE {q} 0 -1", "[b c d]"),
+        (LIST, "RPUSH {q}other x; DEL {q}other", "LRANGE {q} 0 -1", "[a b c d]"),
+    ];
+    for ((fill, removal, show, left), remover) in cases.into_iter().cartesian_product([1, 2]) {
+        let (mut world, homes) = filled(fill);
+        lose_uncopied(&mut world, homes[0], if fill == LIST { "LPOP {q} 2" } else { "ZPOPMIN {q} 2" });
+        assert!(!world.run_at(homes[remover], removal).contains('-'));
+        world.reboot(homes[remover]);
+        world.start_meshed(homes[0]);
+        assert_eq!(world.run_at(homes[1], show), left, "{removal} at home {remover}");
+    }
+}
+
+#[test]
 fn an_element_that_the_next_leader_never_had_goes_back_though_that_has_emptied_the_list() {
     let (mut world, [first, second, _]) = filled("RPUSH {q} old a; LPOP {q}");
     world.hold(first, TaskKind::Send, true);
@@ -363,6 +386,45 @@ fn a_drain_ends_only_once_the_pledges_have_an_heir() {
         world.cut(FIELD, &[]);
         world.pass(SECOND * 30);
         assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn so_does_a_move_since_its_old_home_may_then_be_retired_at_once() {
+    for copies in [1, 2] {
+        let (mut world, [first, second]) = lose_answer_to_the_dark(copies);
+        let slot = world.slot_of("{q}");
+        let to = if copies == 1 { second } else { core_besides([first, second]) };
+        world.command(Change::Move { slot, from: first.into(), to: to.into() });
+        while is_home(&world, first) {
+            world.step();
+        }
+        assert_eq!(pledge_count(&world, first), 0, "{copies} copies");
+        world.crash(first);
+        world.reboot(FIELD);
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "{copies} copies");
+    }
+}
+
+#[test]
+fn a_ship_calls_the_home_that_its_key_has_got_while_it_was_dark() {
+    for restarts in [false, true] {
+        let (mut world, [first, second]) = lose_answer_to_the_dark(1);
+        world.command(Change::Drain(first.into()));
+        world.pass(SECOND * 90);
+        world.crash(first);
+        world.command(Change::Retire(first.into()));
+        let [heir] = homes_of(&world, "{q}");
+        let last = core_besides([first, heir]);
+        world.command(Change::Move { slot: world.slot_of("{q}"), from: heir.into(), to: last.into() });
+        world.pass(SECOND * 90);
+        assert!(pledge_count(&world, heir) == 0 && pledge_count(&world, last) > 0);
+        restarts.then(|| world.reboot(FIELD));
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 30);
+        assert_eq!(world.run_at(second, "LRANGE {q} 0 -1"), "[a b c d]", "restarts: {restarts}");
     }
 }
 

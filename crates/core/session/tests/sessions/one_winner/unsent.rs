@@ -327,37 +327,47 @@ fn a_client_that_closes_its_side_late_and_reads_on_gets_the_replies_behind_its_p
 }
 
 #[test]
-fn a_pop_that_a_home_runs_by_itself_goes_back_if_its_reply_does_not_leave() {
-    for (fill, show, pops) in &KINDS[2..] {
+fn a_pop_that_a_cell_runs_by_itself_goes_back_if_its_reply_does_not_leave() {
+    let places = [("{q}", false), ("{own}", false), ("{own}", true)];
+    for ((fill, show, pops), (tag, is_dark)) in KINDS.iter().cartesian_product(places) {
         let mut world = World::meshed(1);
-        let [home] = homes_of(&world, "{q}");
-        world.run_at(home, fill);
-        let before = world.run_at(home, show);
+        let [home] = homes_of(&world, tag);
+        let (cell, show) = (if tag == "{own}" { FIELD } else { home }, show.replace("{q}", tag));
+        world.run_at(cell, &fill.replace("{q}", tag));
+        let before = world.run_at(cell, &show);
+        is_dark.then(|| world.cut(FIELD, &CORES));
         for (pop, is_stalled) in pops.iter().cartesian_product([false, true]) {
             world.pass(SECOND);
-            world.stick_disk(home, is_stalled);
-            drop(await_reply(&mut world, home, false, &format!("{pop}\n{pop}\n")));
-            world.stick_disk(home, false);
+            world.stick_disk(cell, is_stalled);
+            // A second one that waits would find the key empty.
+            let requests = format!("{pop}\n").repeat(if pop.starts_with('B') { 1 } else { 2 });
+            drop(await_reply(&mut world, cell, false, &requests.replace("{q}", tag)));
+            world.stick_disk(cell, false);
             world.pass(SECOND * 10);
-            assert_eq!(world.run_at(home, show), before, "{pop}, {is_stalled}");
+            assert_eq!(world.run_at(cell, &show), before, "{pop} at {cell}, {is_stalled}");
         }
+        world.cut(FIELD, &[]);
+        world.pass(SECOND * 10);
+        assert_eq!(world.run_at(home, &show), before);
     }
 }
 
 #[test]
 fn a_ships_own_pop_reaches_a_client_that_closes_its_side_after_the_release() {
-    let mut world = World::meshed(1);
-    let [home] = homes_of(&world, "{own}");
-    assert_eq!(world.run_at(FIELD, "RPUSH {own} a b"), "2");
-    world.pass(SECOND);
-    let mut connection = await_reply(&mut world, FIELD, false, "LPOP {own}\n");
-    world.command(cellmesh_map::Change::Release(FIELD.into(), "{own}".parse().unwrap()));
-    world.pass(SECOND * 10);
-    connection.handle_hang_up(SECOND * 10);
-    for _ in 0..10 {
-        connection.poll(&[], Waker::noop(), world.clock(FIELD));
+    for (pop, reply) in [("LPOP {own}\n", "$1\r\na\r\n"), ("BLPOP {own} 0\n", "*2\r\n$5\r\n{own}\r\n$1\r\na\r\n")] {
+        let mut world = World::meshed(1);
+        let [home] = homes_of(&world, "{own}");
+        assert_eq!(world.run_at(FIELD, "RPUSH {own} a b"), "2");
         world.pass(SECOND);
+        let mut connection = await_reply(&mut world, FIELD, false, pop);
+        world.command(cellmesh_map::Change::Release(FIELD.into(), "{own}".parse().unwrap()));
+        world.pass(SECOND * 10);
+        connection.handle_hang_up(SECOND * 10);
+        for _ in 0..10 {
+            connection.poll(&[], Waker::noop(), world.clock(FIELD));
+            world.pass(SECOND);
+        }
+        assert_eq!(String::from_utf8_lossy(connection.output()), reply);
+        assert_eq!(world.run_at(home, "LRANGE {own} 0 -1"), "[b]");
     }
-    assert_eq!(String::from_utf8_lossy(connection.output()), "$1\r\na\r\n");
-    assert_eq!(world.run_at(home, "LRANGE {own} 0 -1"), "[b]");
 }
