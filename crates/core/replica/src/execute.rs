@@ -11,7 +11,7 @@ use crate::cache::LockedShards;
 use crate::cache::entry::Entry;
 use crate::glimpse::Glimpses;
 use crate::health::StopOnPanic;
-use crate::log::entry::Head;
+use crate::log::entry::{Head, LED_WRITE};
 use crate::log::tail::Appended;
 use crate::numbering::EarlyNumbers;
 use crate::open_key::{OpenKey, Residence};
@@ -240,7 +240,9 @@ impl Replica {
             return Ok((Executed { value, lsn, dot: None }, None));
         }
         let (appended, dot) = match open {
-            [key] if notes.written.is_empty() && !allowance.numbers.are_taken() => self.commit_one(key),
+            [key] if notes.written.is_empty() && !allowance.numbers.are_taken() => {
+                self.commit_one(key, allowance.is_led.get())
+            }
             _ => self.commit_many(open, notes.written, &allowance.numbers).inspect_err(|_| self.undo(open))?,
         };
         if let Some(dot) = dot {
@@ -269,10 +271,14 @@ impl Replica {
         }
     }
 
-    fn commit_one(&self, key: &mut OpenKey) -> (Appended<'_>, Option<Dot>) {
+    fn commit_one(&self, key: &mut OpenKey, is_led: bool) -> (Appended<'_>, Option<Dot>) {
         let Served { actor, index, range, .. } = key.served;
         let (appended, sequence) = self.log.append_write(index, take(&mut key.entry.dirtied_bytes), |body| {
+            let start = body.len();
             Head::Write { actor, ranges: SmallVec::from_buf([range]), notes: Vec::new() }.encode([], body);
+            if is_led {
+                body[start] = LED_WRITE;
+            }
             key.encode_delta(body);
         });
         (appended, Some(Dot { actor, sequence }))

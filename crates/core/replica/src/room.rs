@@ -35,6 +35,8 @@ pub(crate) struct Allowance<'a> {
     pub adds_data: bool,
     /// Whether that client is another cell's.
     is_forwarded: Cell<bool>,
+    /// Whether the log is to mark it as [led](crate::LedWrites).
+    pub is_led: Cell<bool>,
     /// All that it needs but for the largest thing, and that thing. One value may have to wait, but can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
     /// What the parts take that it has written of one value. Together they count as one thing.
@@ -81,6 +83,11 @@ impl Notes<'_> {
         self.glimpses.iter().for_each(|glimpses| glimpses.allowance.is_forwarded.set(is_forwarded));
     }
 
+    /// Has the log mark the write as [led](crate::LedWrites), if it is to one key and has no notes. That needs protocol 9.
+    pub fn mark_as_led(&self) {
+        self.glimpses.iter().for_each(|glimpses| glimpses.allowance.is_led.set(true));
+    }
+
     /// Ends the command here, and restores its keys.
     pub fn abandon(&self, refusal: Refusal) -> ! {
         abandon(refusal)
@@ -96,6 +103,7 @@ impl<'a> Allowance<'a> {
             room_bytes,
             adds_data: false,
             is_forwarded: Cell::new(false),
+            is_led: Cell::new(false),
             needed_bytes,
             value_bytes,
             program_bytes,

@@ -31,6 +31,7 @@ fn the_wire_agrees_with_its_saved_samples() {
         .message::<Vec<Held>>("held")
         .message::<Rivalry>("rivalry")
         .message::<Vec<Fate>>("fates")
+        .message::<Vec<crate::wire::Deletions>>("deletions")
         .message::<Option<Walks>>("walks")
         .message::<Found>("found")
         .message::<notify::wire::Message>("notification")

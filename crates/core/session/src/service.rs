@@ -17,7 +17,7 @@ use crate::connection::Joins;
 use crate::crowd::Crowd;
 use crate::directory::Directory;
 use crate::home::waits::QueueWaits;
-use crate::leaders::{Leases, Returns, Rounds};
+use crate::leaders::{Leases, Returns, Rounds, TakeBacks};
 use crate::notify::{Lines, Notifier};
 use crate::refusals::ErrorCounts;
 use crate::stats::{Latencies, Stats};
@@ -52,7 +52,7 @@ pub struct Service {
     pub(crate) joins: Joins,
     pub(crate) lines: Lines,
     notifier: Mutex<Notifier>,
-    leases: Mutex<(Leases, Rounds)>,
+    leases: Mutex<(Leases, Rounds, TakeBacks)>,
     returns: Mutex<Returns>,
     attendant: Mutex<Attendant>,
     pub(crate) counts: Counts,
@@ -94,6 +94,7 @@ impl Service {
         executor.replica.judge_notes_by(move |span| {
             weak.upgrade().is_some_and(|it| !it.is_field() && it.leaders.deciding.pledges.bind_to(span))
         });
+        let take_backs = TakeBacks::open(&executor)?;
         let (own, ahead) = (executor.clone(), executor.ahead.clone());
         let forwarding = cellmesh_forward::Setup {
             cell: executor.cell.clone(),
@@ -113,7 +114,7 @@ impl Service {
             forwarder,
             joins: Joins::default(),
             lines: Lines::default(),
-            leases: Mutex::default(),
+            leases: Mutex::new((Leases::default(), Rounds::default(), take_backs)),
             returns: Mutex::default(),
             attendant: Mutex::default(),
             counts: Counts::default(),
@@ -234,8 +235,9 @@ impl Service {
     }
 
     fn poll_leases(&self, waker: &Waker, now: Now) -> Option<Duration> {
-        let (for_clients, for_deciding) = &mut *self.leases.lock();
-        for_clients.poll(self, waker, now).into_iter().chain(for_deciding.poll(self, waker, now)).min()
+        let (for_clients, for_deciding, take_backs) = &mut *self.leases.lock();
+        let due_at = for_clients.poll(self, waker, now).into_iter().chain(for_deciding.poll(self, waker, now));
+        due_at.chain(take_backs.poll(self, waker, now)).min()
     }
 
     /// Has each connection, from its next turn on, answer the pipeline that it has begun and start no other. Linked cells are

@@ -82,6 +82,25 @@ pub(crate) enum Work {
     Carbon(Blob),
     /// From protocol 9 on: has it send the asking home these keys of its decision by express, up to that write: a `()`.
     SendResult(Dot, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
+    /// From protocol 9 on: whether its cluster clients have deleted these keys without seeing these writes: a `Vec<Deletions>`.
+    Deletions(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
+}
+
+/// What a home says of one of those writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Deletions {
+    pub unaware: Vec<Deletion>,
+    /// Whether it has the write, so that no more can come.
+    pub is_final: bool,
+}
+
+/// A cluster client's deletion of a key, and the value of its note.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    /// No earlier write of its cell there reaches this one.
+    pub dot: Dot,
+    pub seen: Vector,
+    pub unix_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

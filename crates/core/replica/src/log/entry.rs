@@ -2,7 +2,7 @@
 //!
 //! Writes also go to other cells in this form, as [carbons](crate::carbons).
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Position, Removals, Span, Vector};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, KeyDelta, Position, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -46,6 +46,9 @@ pub(crate) enum Head {
     Ingested { span: Span, gain: Vector },
 }
 
+/// From protocol 9 on, the first byte of a write to one key with no notes that is [led](crate::LedWrites). No variant will have it.
+pub(crate) const LED_WRITE: u8 = 0x7f;
+
 impl Head {
     /// The body of an entry with this head.
     pub fn encode<'a>(&self, keys: impl IntoIterator<Item = &'a KeyDelta>, body: &mut Vec<u8>) {
@@ -56,7 +59,8 @@ impl Head {
     /// Reads the head of a write to one key with no notes. Nearly all are such, and serde takes several times as long.
     fn of_plain_write(body: &[u8]) -> Option<(Self, &[u8])> {
         let word = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes);
-        let (actor, rest) = body.strip_prefix(&[0])?.split_first_chunk()?;
+        let (actor, rest) =
+            body.split_first().filter(|(tag, _)| [0, LED_WRITE].contains(*tag))?.1.split_first_chunk()?;
         let (first, rest) = rest.strip_prefix(&[1])?.split_first_chunk()?;
         let (last, rest) = rest.split_first_chunk()?;
         let ranges = SmallVec::from_buf([WrittenRange { first: word(first), last: word(last) }]);
@@ -88,6 +92,7 @@ fn unframe<'a>(content: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
 pub(crate) struct Entry<'a> {
     pub head: Head,
     pub sequence: u64,
+    is_led: bool,
     keys: &'a [u8],
 }
 
@@ -98,9 +103,16 @@ impl<'a> Entry<'a> {
         let (sequence, mut body) =
             unframe(content).ok_or_else(|| crate::store::malformed("a log entry is cut short"))?;
         match Head::of_plain_write(body) {
-            Some((head, keys)) => Ok(Self { head, sequence, keys }),
-            None => Ok(Self { head: take(&mut body)?, sequence, keys: body }),
+            Some((head, keys)) => Ok(Self { head, sequence, is_led: body[0] == LED_WRITE, keys }),
+            None => Ok(Self { head: take(&mut body)?, sequence, is_led: false, keys: body }),
         }
+    }
+
+    /// Its key and dot, if it is a led write.
+    pub fn as_led(&self) -> Result<Option<(Blob, Dot)>, StorageError> {
+        let (true, &Head::Write { actor, .. }) = (self.is_led, &self.head) else { return Ok(None) };
+        let (_, key): (Position, Blob) = take(&mut &*self.keys)?;
+        Ok(Some((key, Dot { actor, sequence: self.sequence })))
     }
 
     pub fn has_keys(&self) -> bool {

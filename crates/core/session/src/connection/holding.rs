@@ -37,7 +37,8 @@ struct Hold {
 
 /// Homes that have taken no notice for a request's whole wait count as dark. A wait in which this cell was paused says nothing of them.
 fn may_answer_alone(wait: &Range<Duration>, executor: &Executor, now: Now) -> bool {
-    !executor.leaders.silence.lock().has_paused_since(wait.start, executor.host.uptime(now))
+    let has_paused = executor.leaders.silence.lock().has_paused_since(wait.start, executor.host.uptime(now));
+    (!has_paused).then(|| executor.note_lone_answer()).is_some()
 }
 
 impl Holding {

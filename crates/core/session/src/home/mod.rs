@@ -674,6 +674,7 @@ fn is_among_leaders(work: &Work) -> bool {
             | Work::Stragglers(_)
             | Work::Fates(_)
             | Work::Takes(_)
+            | Work::Deletions(_)
             | Work::Pledges(_)
     ) || matches!(work, Work::Change(args) if relay::is_asked(args))
 }

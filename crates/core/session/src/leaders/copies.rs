@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Dot, Now, Position, Vector, overlap, probe};
+use cellmesh_crdt::{Actor, Border, CellId, Dot, Now, Position, Vector, overlap, probe};
 use cellmesh_map::{Range, Stretch};
 use cellmesh_replica::Serial;
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub(crate) struct Copies {
     progress: Mutex<Progress>,
     /// By the start of its range, a write that was not confirmed in time. No copy is waited for there until it has been.
     late: Mutex<BTreeMap<Position, (Position, Dot)>>,
+    /// The last actor of this run that has answered alone.
+    pub(super) lone_actor: Mutex<Option<Actor>>,
 }
 
 /// How far carbons have got.
@@ -173,7 +175,11 @@ impl Executor {
         if homes.is_empty() {
             // Its lease outlasts links that were reset, and the others may be about to go on without it.
             let is_sought = |home: &CellId| *home != self.cell && !self.leaders.is_dark(home);
-            return if range.active_homes().any(is_sought) { Err(Awaited::Link) } else { Ok(false) };
+            if range.active_homes().any(is_sought) {
+                return Err(Awaited::Link);
+            }
+            self.note_lone_answer();
+            return Ok(false);
         }
         let place = (write.position, self.replica.dot_of(write.serial));
         if self.is_confirmed(place, range, &homes) {

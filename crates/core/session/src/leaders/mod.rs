@@ -34,7 +34,7 @@ use copies::Copies;
 pub(crate) use copies::{Awaited, COPY_TIME, LOOK_GAP, Uncopied};
 use deciding::Deciding;
 pub(crate) use deciding::{
-    Decision, Doubt, Motion, Pledged, Popping, Removed, Returns, Rounds, Stake, Unconfirmed, is_of_pledge,
+    Decision, Doubt, Motion, Pledged, Popping, Removed, Returns, Rounds, Stake, TakeBacks, Unconfirmed, is_of_pledge,
     is_unconfirmed,
 };
 pub(crate) use layout::{Layout, Lead, Node};

@@ -111,9 +111,7 @@ fn after_a_deletion_at_the_next_leader(is_from_cluster_client: bool) -> String {
     world.run_at(new, "GET {t}k")
 }
 
-/// See `journal/bugs/open-record-6-a-deleted-key-comes-back-with-its-killed-leader.md`.
 #[test]
-#[should_panic(expected = "the key is back")]
 fn a_key_stays_deleted_though_a_killed_leader_alone_had_its_unanswered_write() {
     assert_eq!(after_a_deletion_at_the_next_leader(true), "nil", "the key is back");
 }
@@ -122,4 +120,43 @@ fn a_key_stays_deleted_though_a_killed_leader_alone_had_its_unanswered_write() {
 #[test]
 fn a_write_that_a_killed_leader_has_answered_outlives_a_deletion_that_never_saw_it() {
     assert_eq!(after_a_deletion_at_the_next_leader(false), "first");
+}
+
+/// The same for a cluster client's write. The leader is cut off for so long before its kill, and the next runs these commands.
+fn after_a_takeover(write: &str, cut_time: Duration, later: &str, read: &str) -> (String, String) {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "{t}k");
+    let client = world.connect_to_cluster_port(old);
+    world.cut(old, &others(old));
+    world.send(client, write);
+    world.pass(cut_time);
+    let reply = world.take(client);
+    world.crash(old);
+    let new = leader_among(&mut world, &others(old), "{t}k");
+    assert!(!run_at_cluster_port(&mut world, new, later).contains('-'));
+    world.start_meshed(old);
+    (reply, read_at(&mut world, &CORES, read))
+}
+
+#[test]
+fn a_killed_leader_takes_back_only_unanswered_writes_that_a_deletion_has_followed() {
+    let (set, again) = ("SET {t}k first", "SET {t}k again; DEL {t}k");
+    for (write, cut_time, later, read, expected) in [
+        ("HSET {t}k a 1", STEP * 4, "HSET {t}k a 1; UNLINK {t}k", "EXISTS {t}k", ("", "0")),
+        ("SETEX {t}k 999 first", STEP * 4, again, "GET {t}k", ("", "nil")),
+        (set, STEP * 4, "SET {t}k again; DEL {t}k; SET {t}k last", "GET {t}k", ("", "last")),
+        (set, STEP * 4, "SET {t}other again; DEL {t}other", "GET {t}k", ("", "first")),
+        (set, SECOND * 8, again, "GET {t}k", ("OK", "first")),
+    ] {
+        let (reply, value) = after_a_takeover(write, cut_time, later, read);
+        assert_eq!((&*reply, &*value), expected, "{write}, then {later}");
+    }
+}
+
+/// A known bug: see `journal/bugs/open-record-6-a-deleted-key-comes-back-with-its-killed-leader.md`.
+#[test]
+#[should_panic(expected = "the key is back")]
+fn a_key_stays_deleted_though_a_killed_leader_alone_had_its_unanswered_increment() {
+    let (_, value) = after_a_takeover("INCR {t}k", STEP * 4, "INCR {t}k; DEL {t}k", "GET {t}k");
+    assert_eq!(value, "nil", "the key is back");
 }

@@ -11,6 +11,7 @@ mod pledges;
 mod promises;
 mod returns;
 mod rounds;
+mod take_backs;
 mod takes;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub(crate) use pledges::{Pledged, Popping, is_of_pledge};
 pub(crate) use returns::Returns;
 pub(crate) use rounds::Rounds;
 use smallvec::SmallVec;
+pub(crate) use take_backs::TakeBacks;
 pub(crate) use takes::Removed;
 
 use super::Leaders;

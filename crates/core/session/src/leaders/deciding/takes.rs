@@ -62,7 +62,7 @@ impl Removed {
 pub(super) type Watched = (Position, Arc<Seat>, Take);
 
 /// A key of other work at which they are, with the home that is not heard.
-pub(crate) struct Unheard(Position, CellId, Take);
+pub(crate) struct Unheard(pub(super) Position, pub(super) CellId, pub(super) Take);
 
 /// The name of a take's note. The ticket only tells it from others.
 pub(super) fn take_name(at: Position, element: u64, ticket: Ticket) -> Blob {
