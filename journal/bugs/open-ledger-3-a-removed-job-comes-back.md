@@ -17,6 +17,6 @@
 **Cost.** Such a command looks up its key's homes. While one is silent it saves a note for each element, and pipelined ones on one key run singly.
 A deleted key counts as taking all its elements, as under a decision. So one that the silent leader alone had, and popped in vain, is not returned either.
 
-**Left.** The element still comes back if it is removed in the second before the leader's silence is noticed, at a ship, by a plain `EXPIRE 0` or a `SET` over its key, after 65,536 such removals, or beside a pop that was confirmed.
+**Left.** The element still comes back if it is removed in the second before the leader's silence is noticed, at a ship, by a plain `EXPIRE 0` or a `SET` over its key, after 65,536 such removals, or beside a pop that was confirmed. The last has a marked test.
 
 **Tests.** `one_winner::returns::an_element_that_a_client_has_removed_without_a_decision_…` in `sessions`, and `tests/finds/ledger/a_job_that_was_claimed_and_removed_comes_back_with_a_lost_pop.py`.

@@ -199,6 +199,19 @@ fn an_element_that_a_client_has_removed_without_a_decision_does_not_go_back() {
     }
 }
 
+/// A known bug: see `journal/bugs/open-ledger-3-a-removed-job-comes-back.md`.
+#[test]
+#[should_panic(expected = "the job is back")]
+fn nor_does_one_that_it_has_removed_just_as_a_confirmed_pop_took_it() {
+    let (mut world, [first, second, _]) = filled(RANKED);
+    world.hold_answers(first, FIELD, SECOND / 2);
+    let client = start_pop(&mut world, FIELD, first, "ZPOPMIN {q}");
+    assert_eq!(world.run_at(second, "ZREM {q} a"), "1");
+    world.hang_up(client);
+    world.pass(SECOND * 3);
+    assert_eq!(world.run_at(second, "ZRANGE {q} 0 -1"), "[b c d]", "the job is back");
+}
+
 #[test]
 fn an_element_that_the_next_leader_never_had_goes_back_though_that_has_emptied_the_list() {
     let (mut world, [first, second, _]) = filled("RPUSH {q} old a; LPOP {q}");
