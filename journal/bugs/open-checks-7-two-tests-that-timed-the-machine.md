@@ -1,0 +1,24 @@
+# open-checks-7: tests that timed the machine
+
+**Two tests are replaced, and no cell is faster for it.** They failed in runs of the suite on a crowded machine. None gave a wrong value. Nobody else has read the changes yet.
+
+## `full_disks::three_homes_that_small_values_…`
+
+Removals got `BEHIND` in 3 of 8 runs, with 12 cells on four busy processors.
+
+**Cause, by a log of each question about room.** Nothing stalls. On a full disk of 100 MiB, about 200 kB of rewritten rows fit between two compactions, and each of those copies about 10 MB.
+With six cells on four processors, the slowest page of 2,000 `PEXPIRE`s took 2.3 and 2.6 s, and of `DEL`s 0.2 and 0.3 s. A request has 2.9 s, and so has a short pipeline as a whole.
+`BEHIND` is the documented answer then, and says that the command has not run. The tests took it for a failure.
+
+**Now.** They send those commands again, for up to a minute for each page. Each must remove its key, which was not checked before. `MISCONF`, `UNCERTAIN` and a restart still fail them. None of 8 runs failed, with the same 12 cells.
+
+**Left.** Many deadlines on a full disk are slow: about 2,000 a second here. Flushing less often between compactions was not tried.
+
+## `growth::an_expired_hash_of_many_counters_is_deleted_within_memory`
+
+It tests memory, but gave the deletion 60 s. That takes 14 to 28 s on four processors. It now waits for as long as the hash goes on shrinking, as the other tests of that hash do. Its limit on memory is as it was.
+
+## Not changed
+
+`growth::a_deleted_hash_of_counters_…` failed none of 50 runs with up to two cells on a processor, and 19 of 40 with ten. Its first `DEL` then gets `UNCERTAIN` for its 50,000 counters.
+That fits [tests-5](tests-5-failures-on-an-overloaded-machine.md). The ratio that the test asserts was at most 0.52, where 3 is allowed.
