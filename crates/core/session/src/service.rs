@@ -213,6 +213,11 @@ impl Service {
         self.forwarder.handle_answers(peer, message, uptake, now)
     }
 
+    /// Gives the connections the answers that were left for [later](Uptake::Later). A [poll](Self::poll) must follow.
+    pub fn hand_out_answers(&self, now: Now) {
+        self.forwarder.hand_out_answers(now);
+    }
+
     /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let upkeep_at = match self.executor.is_field() {

@@ -25,6 +25,9 @@ const BEAT_MAX_MS: usize = 2;
 /// A beat is doubled while answers take this many times as long as it.
 const BEATS_PER_SLOW_ANSWER: u32 = 8;
 
+/// A socket that has brought this much at once waits for no beat, since its sender may be waiting for room.
+pub const BULK_BYTES: usize = 32 << 10;
+
 /// Counts the busy links of one cell.
 pub struct Beat {
     start: Instant,
@@ -37,7 +40,8 @@ pub struct Beat {
 }
 
 impl Beat {
-    pub(crate) fn new(start: Instant) -> Arc<Self> {
+    /// A beat that no link keeps yet.
+    pub fn new(start: Instant) -> Arc<Self> {
         Arc::new(Self { start, counts: Mutex::default(), ends: Default::default(), doubling_end: 0.into() })
     }
 
@@ -69,6 +73,12 @@ impl Beat {
         }
     }
 
+    /// The time until the next beat and its length, if the cell keeps one.
+    pub fn wait(&self) -> Option<(Duration, Duration)> {
+        let now = Instant::now();
+        self.next(now).map(|(at, length)| (at - now, length))
+    }
+
     /// The next beat and its length, if the cell keeps one.
     pub fn next(&self, now: Instant) -> Option<(Instant, Duration)> {
         let elapsed_ms = self.elapsed_ms(now);
@@ -83,19 +93,23 @@ pub(crate) struct Rhythm {
     beat: Arc<Beat>,
     period: u64,
     batches: u32,
+    /// The least, since on the beat it includes the waits for that.
+    round_trip: Duration,
 }
 
 impl Rhythm {
     pub(crate) fn new(beat: Arc<Beat>) -> Self {
-        Self { beat, period: 0, batches: 0 }
+        Self { beat, period: 0, batches: 0, round_trip: Duration::MAX }
     }
 
     /// Counts a batch with requests or answers. Returns until when the link is to send nothing more, unless it gets a request.
     pub(crate) fn handle_batch(&mut self, now: Instant, round_trip: Duration) -> Option<Instant> {
         let period = self.beat.elapsed_ms(now) / PERIOD_MS;
         let before = if std::mem::replace(&mut self.period, period) == period { self.batches } else { 0 };
+        self.round_trip = self.round_trip.min(round_trip);
         self.batches = before + self.beat.factor(period);
-        (before < BUSY_BATCHES && self.batches >= BUSY_BATCHES).then(|| self.beat.count_busy_link(period, round_trip));
+        (before < BUSY_BATCHES && self.batches >= BUSY_BATCHES)
+            .then(|| self.beat.count_busy_link(period, self.round_trip));
         self.beat.next(now).map(|(at, length)| at + length / 2)
     }
 }

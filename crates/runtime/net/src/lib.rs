@@ -46,7 +46,7 @@ mod tcp_info;
 mod tls;
 mod wire;
 
-pub use beat::Beat;
+pub use beat::{BULK_BYTES, Beat};
 pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
 pub use lane::Lane;

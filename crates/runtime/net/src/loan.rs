@@ -62,6 +62,7 @@ pub struct Loan {
     link: Link,
     socket: OwnedFd,
     runtime: Handle,
+    is_light: bool,
 }
 
 struct Seat {
@@ -92,12 +93,19 @@ impl Loan {
 
     /// Writes what is queued, and does what is due. Returns when to read and write again at the latest, or none if the loan
     /// has ended. `waker` is woken for more to write.
-    pub fn write(&self, waker: &Waker) -> Option<Instant> {
-        self.with_connection(|connection| {
+    pub fn write(&mut self, waker: &Waker) -> Option<Instant> {
+        let (due_at, is_light) = self.with_connection(|connection| {
             self.link.wake_next_by(waker);
             connection.bustle.has_had_turn = true;
-            connection.write_lent()
-        })
+            Ok((connection.write_lent()?, connection.is_light()))
+        })?;
+        self.is_light = is_light;
+        Some(due_at)
+    }
+
+    /// Whether the link carried so little at the last write that its socket's edges may wait for the [beat](crate::Beat).
+    pub fn is_light(&self) -> bool {
+        self.is_light
     }
 
     fn with_connection<T>(&self, work: impl FnOnce(&mut Connection) -> Result<T, NetError>) -> Option<T> {
@@ -138,7 +146,7 @@ pub(crate) async fn lend(
     let Ok(socket) = detach(&mut connection) else { return Ok(connection) };
     let seat = Seat { connection: Mutex::new(Some(connection)), failure: Mutex::default(), has_failed: Notify::new() };
     let lender = Lender(Arc::new(seat), link.clone());
-    let loan = Loan { seat: lender.0.clone(), link: link.clone(), socket, runtime: Handle::current() };
+    let loan = Loan { seat: lender.0.clone(), link: link.clone(), socket, runtime: Handle::current(), is_light: false };
     handlers.of(Lane::Forward).inspect(|handler| handler.borrow(loan));
     while Arc::strong_count(&lender.0) > 1
         && tokio::time::timeout_at(link.pulse().next_multiple_of(PERIOD).into(), lender.0.has_failed.notified())

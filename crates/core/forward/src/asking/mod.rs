@@ -310,6 +310,11 @@ impl<W: Work> Forwarder<W> {
         self.with_locked(router, now, |router| router.handle_news(peer, news, &mut answered, now))
     }
 
+    /// Takes the news that was left for [later](Uptake::Later). A [poll](Self::poll) must follow.
+    pub fn hand_out_answers(&self, now: Now) {
+        self.with_router(now, |_| ());
+    }
+
     /// Routes the connections' requests, runs the timers, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         self.left_news.wake_for_next(waker);

@@ -9,7 +9,7 @@ use cellmesh_net::{Lane, Link, Loan};
 use crate::rig::{Cluster, Event, Node};
 
 /// Returns whether the loan goes on.
-fn take_turn(loan: &Loan) -> bool {
+fn take_turn(loan: &mut Loan) -> bool {
     loan.read(true) && loan.write(Waker::noop()).is_some()
 }
 
@@ -41,7 +41,7 @@ async fn messages_of_any_size_keep_their_order_while_connections_are_lent_and_ta
                     loans.push(loan);
                     loan_count += 1;
                 }
-                loans.retain(take_turn);
+                loans.retain_mut(take_turn);
                 if let Ok(received) = tokio::time::timeout(Duration::from_millis(1), b.next_message()).await {
                     break received;
                 }
@@ -58,10 +58,10 @@ async fn a_link_goes_on_although_its_borrower_gives_it_no_turns() {
     let cluster = Cluster::new();
     let (a, mut b) = (cluster.start("a").await, cluster.start("b").await);
     let link = a.connect(&b).await;
-    let loan = make_busy(&link, &mut b).await;
+    let mut loan = make_busy(&link, &mut b).await;
     link.send(Lane::Control, "still there");
     while b.next_message().await.0 != Lane::Control {}
-    assert!(!take_turn(&loan) && link.is_open());
+    assert!(!take_turn(&mut loan) && link.is_open());
 }
 
 #[tokio::test]
@@ -69,9 +69,9 @@ async fn a_lent_link_ends_when_its_borrower_finds_it_closed() {
     let cluster = Cluster::new();
     let (a, mut b) = (cluster.start("a").await, cluster.start("b").await);
     let link = a.connect(&b).await;
-    let loan = make_busy(&link, &mut b).await;
+    let mut loan = make_busy(&link, &mut b).await;
     link.close("the test is over");
-    while take_turn(&loan) {
+    while take_turn(&mut loan) {
         tokio::task::yield_now().await;
     }
     while !matches!(b.next().await, Event::Down(_)) {}

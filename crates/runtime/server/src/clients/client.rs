@@ -7,6 +7,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
+use cellmesh_net::BULK_BYTES;
 use cellmesh_session::Connection;
 use mio::event::Event;
 
@@ -41,6 +42,7 @@ pub(super) struct Client {
     pulse: Arc<Pulse>,
     /// When it last had a turn, or could send.
     served_at: Duration,
+    last_read_bytes: usize,
 }
 
 impl Duty for Client {
@@ -50,6 +52,10 @@ impl Duty for Client {
 
     fn socket(&self) -> Option<RawFd> {
         Some(self.socket.stream.as_raw_fd())
+    }
+
+    fn is_patient(&self) -> bool {
+        self.connection.is_patient() && self.is_writable && self.last_read_bytes < BULK_BYTES
     }
 
     fn handle_event(&mut self, event: &Event) {
@@ -115,6 +121,7 @@ impl Client {
             arrivals,
             pulse,
             served_at: Duration::ZERO,
+            last_read_bytes: 0,
         }
     }
 
@@ -173,6 +180,7 @@ impl Client {
                 if self.socket.has_met_end {
                     self.connection.handle_hang_up(Duration::ZERO);
                 }
+                self.last_read_bytes = count;
             }
         }
         self.arrivals.note_read(count.unwrap_or(0), self.is_readable, now.uptime);

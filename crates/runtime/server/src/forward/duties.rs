@@ -15,19 +15,29 @@ use super::Forwarding;
 use crate::MeshHandle;
 use crate::workers::{Duty, Group, Timer, Wait};
 
-/// Routes this cell's requests, and hands them to the links. If the cell keeps a beat, it does so once in each.
+/// Routes this cell's requests, and hands them to the links. If the cell keeps a beat, it does so once in each. It then first hands
+/// out the answers, so that a client takes its replies and gives its requests in one turn.
 pub(super) struct Dispatch {
     forwarding: Arc<Forwarding>,
     network: Network,
     mesh: MeshHandle,
     wants: BTreeMap<CellId, Want>,
     rests_until: Duration,
+    has_handed_out: bool,
     timer: Timer,
 }
 
 impl Dispatch {
     pub fn new(forwarding: Arc<Forwarding>, network: Network, mesh: MeshHandle) -> Self {
-        Self { forwarding, network, mesh, wants: BTreeMap::new(), rests_until: Duration::ZERO, timer: Timer::default() }
+        Self {
+            forwarding,
+            network,
+            mesh,
+            wants: BTreeMap::new(),
+            rests_until: Duration::ZERO,
+            has_handed_out: false,
+            timer: Timer::default(),
+        }
     }
 }
 
@@ -36,12 +46,23 @@ impl Duty for Dispatch {
         Group::Routing
     }
 
+    fn runs_router(&self) -> bool {
+        true
+    }
+
     fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         if now.uptime < self.rests_until {
             self.timer.at = Some(self.rests_until);
             return Ok(());
         }
-        self.rests_until = self.forwarding.next_beat(now).unwrap_or_default();
+        let next_beat = self.forwarding.next_beat(now);
+        self.has_handed_out = next_beat.is_some() && !self.has_handed_out;
+        if self.has_handed_out {
+            self.forwarding.service.hand_out_answers(now);
+            self.timer.at = Some(now.uptime);
+            return Ok(());
+        }
+        self.rests_until = next_beat.unwrap_or_default();
         let transmits = self.forwarding.service.poll(waker, now);
         self.forwarding.beat.note_answer_time(transmits.answer_time, Instant::now());
         let links = self.forwarding.links.read();
@@ -104,6 +125,10 @@ impl Duty for Pump {
 
     fn socket(&self) -> Option<RawFd> {
         Some(self.loan.as_fd().as_raw_fd())
+    }
+
+    fn is_patient(&self) -> bool {
+        self.loan.is_light()
     }
 
     fn handle_event(&mut self, event: &Event) {

@@ -8,7 +8,7 @@
 //! get [glances](super::Duty::glance) too, whoever's turns make it long. So no refusal is late.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -16,12 +16,12 @@ use std::time::Duration;
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Replica};
 use itertools::Itertools;
+use mio::Events;
 use mio::event::Event;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
 use super::relief::{Bench, Relieved, start_thread};
+use super::sockets::Sockets;
 use super::spread::{Meter, Move, WINDOW};
 use super::worker::{ALL, Hired, Mail, NO_LSN, Turned, Worker, has_stopped};
 use super::{Crew, Group, Rank, Wait};
@@ -48,6 +48,8 @@ struct Slot {
     is_due: bool,
     is_unsynced: bool,
     is_unflushed: bool,
+    /// Whether the kernel has refused to go on watching its socket, which ends it.
+    is_unwatched: bool,
     turn_at: Option<Duration>,
     /// The meter's window of its last turn, and what its turns took in that.
     spent: (u64, Duration),
@@ -80,7 +82,7 @@ pub(super) struct EventLoop {
     crew: Arc<Crew>,
     worker: Arc<Worker>,
     bench: Arc<Bench<Self>>,
-    poll: Poll,
+    sockets: Sockets,
     replica: Arc<Replica>,
     slots: Slab<Slot>,
     /// How many duties are taking a turn.
@@ -121,7 +123,7 @@ impl Relieved for EventLoop {
                 self.flush(now);
                 crate::tidy_if_asked();
                 now = self.wait(&mut events, now);
-                self.gather(Some(&events), now);
+                self.gather(Some(&mut events), now);
                 synced = self.release_synced(now);
                 self.begin_round(now);
                 continue;
@@ -152,15 +154,15 @@ impl Relieved for EventLoop {
 impl EventLoop {
     /// Starts the loop with this index on a thread of its own.
     pub fn start(crew: Arc<Crew>, index: usize) -> io::Result<Arc<Worker>> {
-        let poll = Poll::new()?;
-        let (worker, replica) = (Arc::new(Worker::new(poll.registry())?), crew.storage.replica().clone());
+        let sockets = Sockets::new()?;
+        let (worker, replica) = (Arc::new(Worker::new(sockets.registry())?), crew.storage.replica().clone());
         let (slots, away_count, round, due, unsynced, timers, mail, meter) = Default::default();
         let event_loop = Self {
             index,
             bench: Bench::start()?,
             crew: crew.clone(),
             worker: worker.clone(),
-            poll,
+            sockets,
             replica: replica.clone(),
             slots,
             away_count,
@@ -197,7 +199,7 @@ impl EventLoop {
         let count = self.round[Rank::Client as usize].len() + self.due[Rank::Client as usize].len();
         let due_at = self.glanced_at + GLANCE_GAP + GLANCE_GAP_PER_CLIENT * count as u32;
         if now.uptime >= due_at && self.unglanced.is_empty() {
-            self.look(events, Some(Duration::ZERO));
+            self.sockets.look(events, Some(Duration::ZERO));
             self.gather(Some(events), now);
             self.unglanced.extend(self.round[Rank::Client as usize].iter().chain(&self.due[Rank::Client as usize]));
             self.glanced_at = now.uptime;
@@ -230,7 +232,8 @@ impl EventLoop {
                     return self.round[Rank::Client as usize].pop_front();
                 }
                 Stage::Clients { .. } => {
-                    let events = has_clients.then(|| self.look(events, Some(Duration::ZERO))).map(|_| &*events);
+                    let events =
+                        has_clients.then(|| self.sockets.look(events, Some(Duration::ZERO))).map(|_| &mut *events);
                     self.gather(events, now);
                     self.line_up(Rank::Peer);
                     if has_clients { Stage::Peers { since: now.uptime } } else { Stage::Sending }
@@ -362,19 +365,20 @@ impl EventLoop {
         let awaited = self.unsynced.iter().map(|(_, lsn)| *lsn).min().unwrap_or(NO_LSN);
         let is_idle = self.due.iter().all(Vec::is_empty) && self.unflushed.is_empty();
         let may_sleep = is_idle && self.worker.fall_asleep(&self.replica, awaited);
-        let timeout = self.timers.first().map(|(at, _)| at.saturating_sub(now.uptime));
+        let timeout = self.timers.first().map(|(at, _)| *at).into_iter().chain(self.sockets.due_at()).min();
+        let timeout = timeout.map(|at| at.saturating_sub(now.uptime));
         // A sleep ends the pause between commits, so it is noted only if a look has found nothing.
         let sleeps = match may_sleep && timeout != Some(Duration::ZERO) {
-            true => awaited == NO_LSN || !self.look(events, Some(Duration::ZERO)),
+            true => awaited == NO_LSN || !self.sockets.look(events, Some(Duration::ZERO)),
             false => {
-                self.look(events, Some(Duration::ZERO));
+                self.sockets.look(events, Some(Duration::ZERO));
                 false
             }
         };
         if sleeps {
             self.bench.rest(self.last_sleep);
             self.crew.storage.pace().note_idle();
-            self.look(events, timeout);
+            self.sockets.look(events, timeout);
             self.crew.storage.pace().note_busy();
         }
         self.worker.wake_up();
@@ -386,17 +390,8 @@ impl EventLoop {
         later
     }
 
-    /// Returns whether there are any events.
-    fn look(&mut self, events: &mut Events, timeout: Option<Duration>) -> bool {
-        if let Err(error) = self.poll.poll(events, timeout) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
-        }
-        !events.is_empty()
-    }
-
-    /// Finds the duties that have something to do.
-    fn gather(&mut self, events: Option<&Events>, now: Now) {
-        for event in events.into_iter().flatten() {
+    fn handle_events(&mut self, events: &Events) {
+        for event in events {
             if let Some(slot) = self.slots.get_mut(event.token().0) {
                 match &mut slot.present {
                     Some(hired) => hired.duty.handle_event(event),
@@ -404,6 +399,18 @@ impl EventLoop {
                 }
                 self.make_due(event.token().0);
             }
+        }
+    }
+
+    /// Finds the duties that have something to do.
+    fn gather(&mut self, events: Option<&mut Events>, now: Now) {
+        if let Some(events) = events {
+            self.handle_events(events);
+            for key in self.sockets.look_on_beat(events, || self.crew.beat.wait(), now.uptime) {
+                self.slots[key].is_unwatched = true;
+                self.make_due(key);
+            }
+            self.handle_events(events);
         }
         let mut mail = std::mem::take(&mut self.mail);
         self.worker.take_mail(&mut mail);
@@ -429,9 +436,8 @@ impl EventLoop {
     fn admit(&mut self, hired: Hired) {
         let (key, rank) = (self.slots.vacant_key(), hired.duty.rank());
         *hired.address.0.lock() = Some((self.worker.clone(), key));
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        let watched =
-            hired.duty.socket().map(|it| self.poll.registry().register(&mut SourceFd(&it), Token(key), interest));
+        let watched = hired.duty.socket().map(|socket| self.sockets.add(key, socket));
+        self.sockets.has_router |= hired.duty.runs_router();
         let (missed, is_due, is_unsynced, turn_at, spent) = Default::default();
         self.slots.insert(Slot {
             present: Some(hired),
@@ -440,6 +446,7 @@ impl EventLoop {
             is_due,
             is_unsynced,
             is_unflushed: false,
+            is_unwatched: false,
             turn_at,
             spent,
         });
@@ -477,7 +484,15 @@ impl EventLoop {
     /// Sends what a duty has unless it has failed, and files it under what it waits for. One that is away is left for later.
     fn attend(&mut self, key: usize, now: Now, outcome: io::Result<()>) {
         let Some(slot @ Slot { present: Some(_), .. }) = self.slots.get_mut(key) else { return };
-        let wait = slot.present.as_mut().filter(|_| outcome.is_ok()).and_then(|hired| hired.duty.send(now));
+        let wait = slot.present.as_mut().filter(|_| outcome.is_ok() && !slot.is_unwatched).and_then(
+            |Hired { duty, .. }| {
+                let wait = duty.send(now)?;
+                let socket = self.sockets.keeps_beat().then(|| duty.socket()).flatten();
+                socket
+                    .is_none_or(|socket| self.sockets.set_patient(key, socket, duty.is_patient()).is_ok())
+                    .then_some(wait)
+            },
+        );
         let Some(Wait { turn_at, synced }) = wait else {
             return drop(self.remove(key));
         };
@@ -503,7 +518,8 @@ impl EventLoop {
         }
         slot.present.inspect(|hired| {
             *hired.address.0.lock() = None;
-            hired.duty.socket().map(|socket| self.poll.registry().deregister(&mut SourceFd(&socket)));
+            hired.duty.socket().inspect(|socket| self.sockets.remove(key, *socket));
+            self.sockets.has_router &= !hired.duty.runs_router();
         })
     }
 }
@@ -576,7 +592,10 @@ mod tests {
         for turn_time in [2, 20].map(Duration::from_millis) {
             let folder = tempfile::tempdir().unwrap();
             let storage = Storage::start(folder.path(), &"cell".into(), 64 << 20, 1).unwrap();
-            let (workers, (report, reports)) = (Workers::new(storage.clone(), Clock::start(), 1), channel());
+            let (workers, (report, reports)) = (
+                Workers::new(storage.clone(), Clock::start(), cellmesh_net::Beat::new(std::time::Instant::now()), 1),
+                channel(),
+            );
             let (worker, (peer_turns, alarm_at)) = (Some(workers.0.worker(0).unwrap().clone()), Default::default());
             workers.adopt(Box::new(Client { worker, peer_turns, turn_time, alarm_at, report })).unwrap();
             let peer_turns = reports.recv().unwrap();

@@ -5,6 +5,7 @@
 
 mod event_loop;
 mod relief;
+mod sockets;
 mod spread;
 mod worker;
 
@@ -16,6 +17,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::Now;
+use cellmesh_net::Beat;
 use cellmesh_replica::Lsn;
 use event_loop::EventLoop;
 use mio::event::Event;
@@ -64,6 +66,16 @@ pub(crate) trait Duty: Send {
     /// The socket whose events give it a turn. It must stay open until the duty is dropped.
     fn socket(&self) -> Option<RawFd> {
         None
+    }
+
+    /// Whether that socket's events may wait for the cell's beat, if it keeps one.
+    fn is_patient(&self) -> bool {
+        false
+    }
+
+    /// Whether it is the duty that they wait for.
+    fn runs_router(&self) -> bool {
+        false
     }
 
     fn handle_event(&mut self, _: &Event) {}
@@ -132,6 +144,7 @@ pub(crate) struct Workers(Arc<Crew>);
 struct Crew {
     storage: Storage,
     clock: Clock,
+    beat: Arc<Beat>,
     workers: Box<[OnceLock<Arc<Worker>>]>,
     starting: Mutex<()>,
 }
@@ -155,9 +168,9 @@ impl Crew {
 }
 
 impl Workers {
-    pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> Self {
+    pub fn new(storage: Storage, clock: Clock, beat: Arc<Beat>, threads_max: usize) -> Self {
         let workers = (0..threads_max).map(|_| OnceLock::new()).collect();
-        Self(Arc::new(Crew { storage, clock, workers, starting: Mutex::default() }))
+        Self(Arc::new(Crew { storage, clock, beat, workers, starting: Mutex::default() }))
     }
 
     /// Gives every duty a turn.
