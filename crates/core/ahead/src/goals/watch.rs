@@ -75,6 +75,11 @@ impl Watch {
         self.unexamined.overlaps(span) || self.unopened.overlaps(span)
     }
 
+    /// Whether the replica has all that is in reach in the span, as long as this is current.
+    pub fn is_clear(&self, span: &Span) -> bool {
+        !self.leaves_out(span) && !self.behind.overlaps(span)
+    }
+
     /// Whether more may be in reach in the span than it names.
     pub fn is_in_doubt(&self, span: &Span) -> bool {
         self.leaves_out(span) || self.late.overlaps(span)

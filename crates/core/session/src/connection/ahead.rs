@@ -10,7 +10,6 @@ use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_forward::Work as _;
 use cellmesh_resp::{Reply, RequestParser};
 use cellmesh_types::{Command, KeyNames};
-use itertools::Itertools;
 
 use super::{Next, Session};
 pub(crate) use crate::wire::Reads;
@@ -39,7 +38,7 @@ impl Reads {
         Self { keys: keys.into_iter().map(Blob::from).collect(), mode }
     }
 
-    pub fn names(&self) -> Vec<&[u8]> {
+    pub fn names(&self) -> KeyNames<'_> {
         self.keys.iter().map(Blob::as_ref).collect()
     }
 
@@ -117,7 +116,7 @@ impl Session {
         let Some(waker) = self.ahead.waker.as_ref().filter(|_| self.ahead.mode != ReadMode::Local) else {
             return Poll::Ready(Freshness::Current);
         };
-        let held = keys.iter().copied().filter(|key| self.table.is_local(Position::of(key))).collect_vec();
+        let held = KeyNames::from_iter(keys.iter().copied().filter(|key| self.table.is_local(Position::of(key))));
         self.service.executor.ahead.poll_current(
             &held,
             Read { mode: self.ahead.mode, since, reader: self.id, waker },

@@ -1,10 +1,12 @@
 //! Whether this replica can run another cell's request now: it must have what the session needs, and what a read does.
 
+use std::mem::take;
 use std::task::{Poll, Waker};
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Vector};
 use cellmesh_forward::{Asked, Inbox, Run, Work as _, is_one_key};
 use cellmesh_map::Stretch;
+use smallvec::SmallVec;
 
 use crate::connection::{ReadMode, Reads};
 use crate::leaders::WITH_A_LOST_LEADER;
@@ -71,7 +73,7 @@ pub(super) fn check(
     }
     let mut keys = run.work.keys();
     keys.extend_from_slice(found);
-    let positions = Vec::from_iter(keys.iter().map(|key| Position::of(key)));
+    let positions = SmallVec::<[_; 2]>::from_iter(keys.iter().map(|key| Position::of(key)));
     let scanned = Vec::from_iter(run.work.scanned().iter().map(|stretch| executor.table.load().clip(*stretch)));
     // A cell that has given up a range hears no more of it, and the request would wait in vain.
     let view = executor.view.load();
@@ -84,8 +86,10 @@ pub(super) fn check(
         return Readiness::Never(Stop::NotServed);
     }
     // Its keys need not be parsed a second time.
-    let reads = if let Work::Read(_, mode) = &run.work { Reads { keys: keys.clone(), mode: *mode } } else { reads() };
+    let reads =
+        if let Work::Read(_, mode) = &run.work { Reads { keys: take(&mut keys), mode: *mode } } else { reads() };
     let freshness = reads.poll(executor, (reader, asked.arrived_at), waker, now);
+    let keys = if matches!(run.work, Work::Read(..)) { reads.keys } else { keys };
     let is_strict =
         matches!(&run.work, Work::Scan(it) if it.is_strict) || matches!(&run.work, Work::Search(it) if it.is_strict);
     let is_backlog = |dot: Dot| run.is_spared && !is_strict && dot.actor.is_of(peer);
