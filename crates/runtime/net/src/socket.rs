@@ -1,5 +1,6 @@
 //! A TCP socket tuned for long, lossy links, which counts the bytes that really cross it.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -45,8 +45,10 @@ pub(crate) struct Socket {
     /// What it has sent and received since they were last taken.
     pub(crate) unmetered_bytes: (u64, u64),
     unsent_bytes_max: usize,
-    /// What was read ahead. It exists while the socket is lent, and from a read that filled its buffer until the socket is empty.
-    flood: Option<BytesMut>,
+    /// Whether it reads ahead, as it does while it is lent, and from a read that filled its buffer until the socket is empty.
+    is_flooded: bool,
+    /// What was read ahead, and how much of that has been taken.
+    flood: (Vec<u8>, usize),
     /// Whether bytes arrived since this was last cleared. On a slow link they do long before a TLS record is whole.
     pub(crate) progressed: bool,
 }
@@ -65,7 +67,8 @@ impl Socket {
             traffic,
             unmetered_bytes: (0, 0),
             unsent_bytes_max: UNSENT_BYTES_MAX,
-            flood: None,
+            is_flooded: false,
+            flood: Default::default(),
             progressed: false,
         })
     }
@@ -123,20 +126,25 @@ impl Socket {
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.
     fn read_flood(&mut self, buffer: &mut ReadBuf<'_>) -> io::Result<bool> {
-        let is_lent = matches!(self.stream, Tcp::Lent { .. });
-        let Some(mut flood) = self.flood.take().or_else(|| is_lent.then(BytesMut::new)) else { return Ok(false) };
+        // A thread's links take turns with one buffer, which so stays in the cache.
+        thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+        let (flood, taken) = &mut self.flood;
         if flood.is_empty() {
-            flood.reserve(FLOOD_READ_BYTES);
-            if self.stream.try_read(&mut flood)?.is_pending() {
-                self.flood = is_lent.then_some(flood);
+            if !self.is_flooded && !matches!(self.stream, Tcp::Lent { .. }) {
                 return Ok(false);
             }
+            *flood = SPARE.take();
+            flood.reserve(FLOOD_READ_BYTES);
+            self.is_flooded = self.stream.try_read(flood)?.is_ready();
         }
-        let count = flood.len().min(buffer.remaining());
-        buffer.put_slice(&flood[..count]);
-        flood.advance(count);
-        self.flood = Some(flood);
-        Ok(true)
+        let count = (flood.len() - *taken).min(buffer.remaining());
+        buffer.put_slice(&flood[*taken..][..count]);
+        *taken += count;
+        if *taken == flood.len() {
+            flood.clear();
+            SPARE.set(std::mem::take(&mut self.flood).0);
+        }
+        Ok(self.is_flooded)
     }
 
     fn poll_send(&mut self, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
@@ -159,7 +167,7 @@ impl AsyncRead for Socket {
         let before = buffer.filled().len();
         if !self.read_flood(buffer)? {
             ready!(self.stream.poll_read(context, buffer))?;
-            self.flood = (buffer.remaining() == 0).then(BytesMut::new);
+            self.is_flooded = buffer.remaining() == 0;
         }
         let read_bytes = (buffer.filled().len() - before) as u64;
         self.traffic.received_bytes.fetch_add(read_bytes, Ordering::Relaxed);

@@ -5,7 +5,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
@@ -68,15 +67,13 @@ impl Tcp {
     }
 
     /// Fills the spare capacity with what has come. It wakes nobody.
-    pub(crate) fn try_read(&mut self, buffer: &mut BytesMut) -> Poll<io::Result<usize>> {
+    pub(crate) fn try_read(&mut self, buffer: &mut Vec<u8>) -> Poll<io::Result<usize>> {
         match self {
             Self::Watched(stream) => unless_blocked(stream.try_read_buf(buffer)),
             Self::Lent { is_readable: false, .. } => Poll::Pending,
             Self::Lent { stream, is_readable } => {
-                let mut bytes = Vec::from(std::mem::take(buffer));
-                let read = rustix::io::read(&*stream, rustix::buffer::spare_capacity(&mut bytes));
-                *is_readable = bytes.len() == bytes.capacity();
-                *buffer = bytes::Bytes::from(bytes).into();
+                let read = rustix::io::read(&*stream, rustix::buffer::spare_capacity(buffer));
+                *is_readable = buffer.len() == buffer.capacity();
                 unless_blocked(read.map_err(io::Error::from))
             }
         }

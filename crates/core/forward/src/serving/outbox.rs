@@ -22,6 +22,9 @@ const UNSENT_BYTES_MAX: usize = 1 << 20;
 /// A message with less than four times this room is not worth copying into a smaller one.
 const SPARE_BYTES_FREE: usize = 2 << 10;
 
+/// A line keeps room for so many from one batch to the next.
+const KEPT_ANSWERS_MAX: usize = 32;
+
 const WAITING_SESSIONS_FEW: usize = 1024;
 
 /// The answers of one turn.
@@ -120,6 +123,18 @@ struct Line {
     reported: Reported,
     unsent: VecDeque<Unsent>,
     has_told_origins: bool,
+    /// The emptied lists of its last batch.
+    answers: Vec<(u64, Answer)>,
+    positions: Vec<(Position, Lsn)>,
+}
+
+impl Line {
+    fn keep_lists(&mut self, answers: Vec<(u64, Answer)>, mut positions: Vec<(Position, Lsn)>) {
+        positions.clear();
+        if answers.capacity().max(positions.capacity()) <= KEPT_ANSWERS_MAX {
+            (self.answers, self.positions) = (answers, positions);
+        }
+    }
 }
 
 struct Unsent {
@@ -158,11 +173,14 @@ impl Outbox {
     }
 
     /// Starts a turn with up to this many answers.
-    pub fn start(&self, ask_count: usize, replica: &Replica) -> Batches {
+    pub fn start(&mut self, ask_count: usize, replica: &Replica) -> Batches {
         let bytes_max = self.message_bytes_max;
         let expected_bytes = (ask_count.min(ANSWERS_MAX) * self.answer_bytes).min(bytes_max) * 9 / 8;
-        let batch = || Batch { expected_bytes, bytes_max, ..Batch::default() };
-        Batches { prompt: batch(), saved: batch(), led: batch(), synced: replica.synced() }
+        let [prompt, saved, led] = [&mut self.prompt, &mut self.saved, &mut self.led].map(|line| {
+            let (answers, positions) = (std::mem::take(&mut line.answers), std::mem::take(&mut line.positions));
+            Batch { answers, positions, expected_bytes, bytes_max, ..Batch::default() }
+        });
+        Batches { prompt, saved, led, synced: replica.synced() }
     }
 
     /// The batch for a session's reply. One that shows only its keys, as of some place in the log, gives that place.
@@ -194,6 +212,7 @@ impl Outbox {
         {
             let count = batch.answers.len();
             if count == 0 {
+                line.keep_lists(batch.answers, batch.positions);
                 continue;
             }
             let mut message = std::mem::take(batch.message());
@@ -208,9 +227,10 @@ impl Outbox {
             if !batch.handout.is_empty() {
                 wire::push(&mut message, &Item::Handout(batch.handout));
             }
-            for (number, answer) in batch.answers {
+            for (number, answer) in batch.answers.drain(..) {
                 wire::push(&mut message, &Item::Answer(number, answer));
             }
+            line.keep_lists(batch.answers, batch.positions);
             self.answer_bytes = message.len() / count;
             if message.capacity() / 4 > message.len().max(SPARE_BYTES_FREE) {
                 message.shrink_to_fit();

@@ -45,8 +45,8 @@ fn describe(id: u64, command: SlowCommand, has_waits: bool) -> Reply {
     let mut parts = Vec::from([id, unix_ms / 1000, waits.total().as_micros() as u64].map(number));
     parts.extend([
         Reply::Array(quote.args().into_iter().map(Reply::bulk).collect()),
-        Reply::bulk(address),
-        Reply::bulk(client_name),
+        Reply::Bulk(address),
+        Reply::Bulk(client_name),
     ]);
     let waits = waits.named().map(|(name, time)| (Reply::bulk(name), number(time.as_micros() as u64)));
     parts.extend(has_waits.then(|| Reply::Map(waits.collect())));

@@ -306,8 +306,8 @@ impl Session {
         stats.count(name, (calls, failed_calls), ran, &waits);
         if stats.slow_log.is_slow(took) && !is_blocking {
             let unix_ms = turn.unix_ms + uptime.saturating_sub(turn.uptime).as_millis() as u64;
-            let client_name = self.name.as_deref().unwrap_or_default().to_vec();
-            stats.slow_log.add(SlowCommand { unix_ms, quote, waits, address: self.address.clone(), client_name });
+            let (address, client_name) = (self.address.as_str().into(), self.name.clone().unwrap_or_default());
+            stats.slow_log.add(SlowCommand { unix_ms, quote, waits, address, client_name });
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use cellmesh_crdt::Blob;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -93,8 +94,8 @@ pub(crate) struct SlowCommand {
     pub unix_ms: u64,
     pub quote: Quote,
     pub waits: Waits,
-    pub address: String,
-    pub client_name: Vec<u8>,
+    pub address: Blob,
+    pub client_name: Blob,
 }
 
 pub(crate) struct SlowLog {

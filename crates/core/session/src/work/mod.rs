@@ -24,6 +24,8 @@ mod tokens;
 mod trial;
 mod watch;
 
+use std::cell::Cell;
+
 pub(crate) use answered::{Answered, Copies, Counted, Disks, Writes};
 use cellmesh_ahead::Freshness;
 use cellmesh_crdt::planted::{self, Chore};
@@ -50,11 +52,23 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
 pub(crate) use crate::wire::{Script, Step, Work};
 
+const DRAFT_BYTES_MAX: usize = 16 << 10;
+
 /// A command as its RESP request.
 pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
-    let mut request = Vec::with_capacity(args.iter().map(|arg| arg.len() + 16).sum());
-    write_request(args, &mut request);
-    request.into()
+    encode(args.iter().map(|arg| arg.len() + 16).sum(), |out| write_request(args, out))
+}
+
+/// Bytes that come to about this many. A blob is made by copying, so small ones are drafted in a buffer that stays in the cache.
+fn encode(likely_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> Blob {
+    thread_local!(static DRAFT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut draft = DRAFT.take();
+    draft.clear();
+    draft.reserve(likely_bytes);
+    write(&mut draft);
+    let blob = Blob::new(&draft);
+    (draft.capacity() <= DRAFT_BYTES_MAX).then(|| DRAFT.set(draft));
+    blob
 }
 
 impl Work {
