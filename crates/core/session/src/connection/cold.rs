@@ -40,9 +40,14 @@ impl Cold {
             crate::commands::fuse_words(&mut request.args);
             self.seen_bytes += request.length;
             let command = request.args.first().and_then(|name| Command::find(name));
-            let admitted = command.filter(|command| session.admit(command, &request.args).is_ok());
-            let named = admitted.into_iter().flat_map(|command| wanted(command, &request.args));
-            keys.extend(named.filter(|wanted| session.table.is_local(Position::of(&wanted.key))));
+            let is_local = |key: &[u8]| session.table.is_local(Position::of(key));
+            let is_for_here = |command: &&Command| {
+                command.check_arity(request.args.len()).is_ok()
+                    && command.key_positions(&request.args).any(|at| is_local(request.args[at]))
+                    && session.admit(command, &request.args).is_ok()
+            };
+            let named = command.filter(is_for_here).into_iter().flat_map(|command| wanted(command, &request.args));
+            keys.extend(named.filter(|wanted| is_local(&wanted.key)));
         }
         session.service.executor.replica.load(keys, waker)
     }

@@ -115,10 +115,14 @@ impl Executor {
         if !need.has_any_at(position) {
             return true;
         }
+        // What is published mostly has it, and takes no lock that merges hold. A position's span takes no allocation.
+        let (published, around) = (self.replica.published().knowledge, Border::around(position..=position));
+        if need.even_over(&around).is_some_and(|need| published.covers(&around, need)) {
+            return true;
+        }
         let span = Border::around_key(position, key);
         let need = need.within(&span);
-        // What is published mostly has it, and takes no lock that merges hold.
-        if self.replica.published().knowledge.covers_all(&need) {
+        if published.covers_all(&need) {
             return true;
         }
         let (fetched, known) = (self.ahead.knowledge_of(key).least(&span), self.replica.latest(&span).0);
