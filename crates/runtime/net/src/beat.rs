@@ -4,7 +4,7 @@
 //! cell routes all that has come since the last, and a link's requests, answers and acknowledgements share one packet. A link
 //! that gets no request sends the rest half a beat later.
 //!
-//! Where processors are short, answers take many beats anyway. The beat is then twice as long, which spares those processors.
+//! The beat is twice as long while commands take much of a processor, or answers take many beats anyway. That spares half the packets.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -24,6 +24,8 @@ const BUSY_LINKS_MIN: u32 = 8;
 const BEAT_MAX_MS: usize = 2;
 /// A beat is doubled while answers take this many times as long as it.
 const BEATS_PER_SLOW_ANSWER: u32 = 8;
+/// And while commands take this many processors.
+const BUSY_LOAD: f64 = 0.6;
 
 /// A socket that has brought this much at once waits for no beat, since its sender may be waiting for room.
 pub const BULK_BYTES: usize = 32 << 10;
@@ -69,7 +71,15 @@ impl Beat {
     pub fn note_answer_time(&self, time: Duration, now: Instant) {
         let period = self.elapsed_ms(now) / PERIOD_MS;
         if self.plain_ms(period).is_some_and(|ms| time >= Duration::from_millis(ms) * BEATS_PER_SLOW_ANSWER) {
-            self.doubling_end.store(period + 2, Relaxed);
+            self.doubling_end.fetch_max(period + 2, Relaxed);
+        }
+    }
+
+    /// Takes how many processors the cell's commands have lately taken.
+    pub fn note_load(&self, load: f64, now: Instant) {
+        let period = self.elapsed_ms(now) / PERIOD_MS;
+        if load >= BUSY_LOAD && self.plain_ms(period).is_some() {
+            self.doubling_end.fetch_max(period + 3, Relaxed);
         }
     }
 
@@ -145,6 +155,18 @@ mod tests {
         let lengths_ms = [(0, 15), (10, 16), (40, 5), (80, 5)].map(|(at_ms, answer_ms)| {
             let now = beat.start + Duration::from_millis(at_ms);
             beat.note_answer_time(Duration::from_millis(answer_ms), now);
+            beat.next(now).unwrap().1.as_millis()
+        });
+        assert_eq!(lengths_ms, [2, 4, 4, 2]);
+    }
+
+    #[test]
+    fn so_does_a_load_of_most_of_a_processor() {
+        let beat = Beat::new(Instant::now());
+        (0..BUSY_LINKS_MIN).for_each(|_| beat.count_busy_link(0, Duration::from_millis(2)));
+        let lengths_ms = [(0, 0.5), (25, 0.7), (75, 0.5), (100, 0.5)].map(|(at_ms, load)| {
+            let now = beat.start + Duration::from_millis(at_ms);
+            beat.note_load(load, now);
             beat.next(now).unwrap().1.as_millis()
         });
         assert_eq!(lengths_ms, [2, 4, 4, 2]);

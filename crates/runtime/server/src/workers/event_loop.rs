@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Replica};
@@ -287,6 +287,7 @@ impl EventLoop {
         let Some(load) = self.meter.read(now) else { return };
         self.worker.set_load(load, now);
         let loads = self.crew.loads(now);
+        self.crew.beat.note_load(loads.iter().sum(), Instant::now());
         let (to, keys) = match self.meter.choose(self.index, &loads, now).filter(|_| !has_stopped(&self.replica)) {
             None => (self.index, Vec::new()),
             Some(Move::Join { to }) => (to, self.movable().map(|(key, _)| key).collect()),
@@ -592,10 +593,8 @@ mod tests {
         for turn_time in [2, 20].map(Duration::from_millis) {
             let folder = tempfile::tempdir().unwrap();
             let storage = Storage::start(folder.path(), &"cell".into(), 64 << 20, 1).unwrap();
-            let (workers, (report, reports)) = (
-                Workers::new(storage.clone(), Clock::start(), cellmesh_net::Beat::new(std::time::Instant::now()), 1),
-                channel(),
-            );
+            let (workers, (report, reports)) =
+                (Workers::new(storage.clone(), Clock::start(), cellmesh_net::Beat::new(Instant::now()), 1), channel());
             let (worker, (peer_turns, alarm_at)) = (Some(workers.0.worker(0).unwrap().clone()), Default::default());
             workers.adopt(Box::new(Client { worker, peer_turns, turn_time, alarm_at, report })).unwrap();
             let peer_turns = reports.recv().unwrap();
