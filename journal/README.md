@@ -31,6 +31,7 @@ This page lists the key ones.
 - [store-follows-by-epochs](store-follows-by-epochs.md): The store follows the log by epochs, from the cache.
 - [one-sync-a-commit](one-sync-a-commit.md): One sync for each commit, and why that was undone.
 - [large-keys](large-keys.md): Large keys have stored indexes and packed rows.
+- [one-lookup-for-a-cold-key](one-lookup-for-a-cold-key.md): A command's thread reads the page cache without waiting, and only the disk's reads are handed over.
 - [memory-budget](memory-budget.md): The memory budget goes by what the kernel counts.
 - [damage](damage.md): Damage is handled as a drop, followed by a join.
 - [full-disks](full-disks.md): How a disk is kept from filling.

@@ -15,7 +15,7 @@ Only the last was built.
 | More threads for clients | Fewer connections share each stall, but some always do. |
 | Abort the command at a miss, and run it again | Commands cannot be undone, and one may have changed its key or taken its index out by then. |
 | Let a spare thread take over the event loop when a turn is slow | It covers every kind of stall, but the shard stays locked, and reads would overlap only one per timeout. |
-| `RWF_NOWAIT` or io_uring | RocksDB's C interface has neither. |
+| `RWF_NOWAIT` or io_uring | RocksDB's C interface has neither. The first [came later](one-lookup-for-a-cold-key.md). |
 | Ask RocksDB's own cache first, and on a miss load the key on another thread with no lock (chosen) | It must guess the members that a command needs, and cannot see the page cache. |
 
 A loaded key enters the cache only if it is still absent and no later epoch has been stored. A key that changed meanwhile
