@@ -39,6 +39,7 @@ and sessions refuse just those until the range is served. A listing, a query or 
 | way | outcome |
 | --- | --- |
 | **A trace in the new folder names the old one, and the next start reads the rest from there** | Built. It mends a folder that was renamed or relinked (`and_the_next_start_fetches_its_last_ones`). It fails for a mount, since no path leads beneath one and the descriptor died with the process. The start then logs an error. |
+| **The cell moves its store and log out from beneath the mount** | Built. It still has the covered folder open, so it exchanges each for a link to a new folder beside `data/`, which the trace then names (`also_from_beneath_a_mount_…`). A stop moves them back. It fails if the covered folder is a volume itself, or the cell's folder is read-only. |
 | Each reply waits for the handover | Not built. A handover is written whole and takes seconds behind a backlog, so a dark ship's writes would time out. Writes from before the mount would still be hidden by a kill in its first second. |
 
 No fix covers that first second: the new folder then has the bytes of a disk that was swapped while the cell was off. The core lists the old one as lost. Marked: `displaced::also_from_a_folder_that_is_out_of_reach`.

@@ -249,6 +249,46 @@ async fn and_the_next_start_fetches_its_last_ones() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn also_from_beneath_a_mount_whose_folder_stays_whole() -> Result<()> {
+    for is_killed in [true, false] {
+        let cluster = start(1, 1).await?;
+        cluster.stop(SHIP).await?;
+        let (home, volume) = (cluster.folder(SHIP), cluster.folder("volume"));
+        fs::create_dir(&volume)?;
+        let serve_in = |script: &str| {
+            let mut command = Command::new("unshare");
+            command.args(["-rm", "sh", "-c", script, "sh", PROGRAM]).current_dir(&home);
+            cluster.spawn_through(SHIP, command)
+        };
+        serve_in(
+            r#"(until [ -e ../go ]; do sleep 0.1; kill -0 $$ || exit; done; mount --bind ../volume data) & exec "$@""#,
+        )?;
+        write_in_the_wrong_folder(&cluster).await?;
+        fs::write(cluster.folder("go"), "")?;
+        let find_handover = async || {
+            let mut files = content(&volume)?.into_iter();
+            files.find(|(file, _)| file.extension().is_some_and(|it| it == "handover")).context("there is none")
+        };
+        let (handover, first) = cluster.wait_for("a handover", find_handover).await?;
+        assert_eq!(cluster.run(SHIP, "INCRBY crates 1").await?, "11");
+        if is_killed {
+            cluster.kill(SHIP).await?;
+            // The kill came before the next one.
+            fs::write(volume.join(handover), first)?;
+            serve_in(r#"mount --bind ../volume data && exec "$@""#)?;
+            cluster.relay.heal();
+            cluster.wait_for_reply_everywhere("GET crates", "11").await?;
+        }
+        ensure!(cluster.stop(SHIP).await?.success());
+        assert_eq!(home.join("data/store").is_symlink(), is_killed);
+        cluster.relay.isolate(SHIP, Cut::Reset);
+        cluster.serve(SHIP).await?;
+        assert_eq!(run_when_ready(&cluster, SHIP, "GET crates").await?, "11");
+    }
+    Ok(())
+}
+
 /// A known bug: see `journal/bugs/reports-1-a-late-mount.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the last write is hidden")]

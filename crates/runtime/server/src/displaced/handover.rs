@@ -18,6 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use super::beneath;
 use super::other_data::OtherData;
 use crate::control::{Intake, State};
 
@@ -71,16 +72,24 @@ impl Handovers {
 
     /// Says in a folder that this process may take more writes in the one that it has opened.
     pub fn leave_trace(opened: &Path, to: &Path, theirs: Knowledge) -> Result<()> {
-        let trace = Trace { folder: (fs::read_link(opened)?.into(), opened.metadata()?.ino()), theirs };
+        let folder = match beneath::bring_in_reach(opened, &NAME) {
+            Ok(path) => (path.clone().into(), path.metadata()?.ino()),
+            // A folder that is a volume itself cannot be left. The next start then says where the last writes are.
+            Err(_) => (fs::read_link(opened)?.into(), opened.metadata()?.ino()),
+        };
+        let trace = Trace { folder, theirs };
         let mut file = NamedTempFile::new_in(to)?;
         file.write_all(&postcard::to_stdvec(&trace)?)?;
         Ok(persist(file, &to.join(&*NAME).with_extension(TRACE_EXTENSION))?)
     }
 
     /// Takes that back, once the last handover is written.
-    pub fn remove_trace(from: &Path) -> Result<()> {
+    pub fn remove_trace(opened: &Path, from: &Path) -> Result<()> {
         let path = from.join(&*NAME).with_extension(TRACE_EXTENSION);
-        if path.exists() { Ok(fs::remove_file(&path).and_then(|()| sync(from))?) } else { Ok(()) }
+        if path.exists() {
+            fs::remove_file(&path).and_then(|()| sync(from))?;
+        }
+        Ok(beneath::put_back(opened, &NAME)?)
     }
 
     /// Brings the handovers of killed runs up to date, or says where their last writes lie.

@@ -3,6 +3,7 @@
 //! It goes on in the folder that it has opened. The next start will open the other one, so it keeps a
 //! [handover] there, which it renews as it takes writes and as it ends. If that one is its own data, which it had only missed at its start, it starts again at once.
 
+mod beneath;
 mod handover;
 mod other_data;
 
@@ -263,7 +264,7 @@ impl Displacement {
         }
         self.handovers.write(next, &theirs)?;
         if occasion == Occasion::Stop {
-            Handovers::remove_trace(next)?;
+            Handovers::remove_trace(&self.folder.data_path(), next)?;
         }
         if self.handovers_waiting() == 0 { Ok(()) } else { Handovers::pass_on(&self.folder.data_path(), next) }
     }
