@@ -15,7 +15,8 @@ The loss came from keeping a reply back whose element could not be returned. So 
 | The return goes as the pop's user | That user may have no right to push, and the ship would have to store a password. |
 | The release waits for the ship's pledges | A leaving cell takes no writes to the range, and the core takes none from it. It would also have to wait for unsent replies, which have no pledge yet. |
 
-**Cost.** A waiting pop at a holding ship saves a pledge, and deletes it within half a second.
+**Cost.** A waiting pop at a holding ship saves a pledge, and deletes it within half a second. It also waits for its commit before the next command starts, as one at a depot does.
+So pipelined `BLPOP`s took 581 to 659 µs of the ship's processors, against 44 to 84 before. Pipelined `LPOP`s took 28 to 52 against 27 to 47. Those are three runs each of the `quick` profile, on a busy machine. A worker that sends one pop at a time waited for that commit already, and was not timed.
 
 **Left.** If the reply cannot be sent and the hold ends before the return, the element stays in its pledge. That is logged, and it goes back when the ship holds the key again.
 

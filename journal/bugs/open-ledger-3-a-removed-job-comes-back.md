@@ -14,7 +14,7 @@
 | Read the journal of removals | It does not say what a removal had seen, and it keeps those of a leader that has yielded. Both would lose jobs. |
 | Make such removals decisions | They would wait for a leader, and be refused in a fault. |
 
-**Cost.** Such a command looks up its key's homes. While one is silent it saves a note for each element, and pipelined ones on one key run singly.
+**Cost.** Such a command looks up its key's homes. Pipelined `DEL`s took 20 to 27 µs of a depot's processors, against 21 to 25 before, in three runs each of the `quick` profile on a busy machine. While one is silent it saves a note for each element, and pipelined ones on one key run singly.
 A deleted key counts as taking all its elements, as under a decision. So one that the silent leader alone had, and popped in vain, is not returned either.
 
 **Left.** The element still comes back if it is removed in the second before the leader's silence is noticed, at a ship, by a plain `EXPIRE 0` or a `SET` over its key, after 65,536 such removals, or beside a pop that was confirmed. The last has a marked test.
