@@ -111,11 +111,7 @@ async fn three_homes_that_small_values_have_filled_get_room_by_expiry() -> Resul
     Scene::new(3, 600).await?.remove_half(|key| command!["PEXPIRE", key, 2000]).await
 }
 
-/// A known bug that needs luck, so either outcome passes: see `journal/bugs/open-checks-3-emptying-blob-files-overruns-a-full-disk.md`.
 #[tokio::test(flavor = "multi_thread")]
 async fn three_homes_that_large_values_have_filled_get_room_by_expiry() -> Result<()> {
-    if let Err(error) = Scene::new(3, 20_000).await?.remove_half(|key| command!["PEXPIRE", key, 2000]).await {
-        println!("it failed, as it is marked to: {error:#}");
-    }
-    Ok(())
+    Scene::new(3, 20_000).await?.remove_half(|key| command!["PEXPIRE", key, 2000]).await
 }

@@ -163,6 +163,12 @@ impl Replica {
         lacking_bytes == 0 || lacking_bytes <= self.spare_log_bytes()
     }
 
+    /// Has the next change look at the disk again, and returns what those that are booked may yet take of it.
+    pub fn recall_room(&self) -> u64 {
+        self.bookings().limit.store(0, Relaxed);
+        COPIES * self.bookings().unflushed()
+    }
+
     /// What the log would give back if it shrank.
     pub(crate) fn spare_log_bytes(&self) -> u64 {
         let log_bytes: usize = self.log.segments.device.list().unwrap_or_default().iter().map(|(_, it)| it).sum();

@@ -65,6 +65,8 @@ struct Sweep {
     from: Vec<u8>,
     /// The number of the last blob file to be emptied.
     last_emptied: Option<u64>,
+    /// About the most that its further steps copy out of those files.
+    uncopied_bytes: u64,
     /// Whether it also rewrites the tables that no later row overlaps.
     is_thorough: bool,
     took: Duration,
@@ -98,7 +100,14 @@ impl Reclaimer {
 
     /// Takes a step, and returns whether one was due.
     pub fn step(&mut self, store: &RocksStore, replica: &Replica) -> Result<bool, StorageError> {
-        let Some(mut sweep) = self.sweep.take().map_or_else(|| self.due_sweep(store), |it| Ok(Some(it)))? else {
+        let was_due = self.take_step(store, replica);
+        store.keep_for_emptying(self.sweep.as_ref().map_or(0, |sweep| sweep.uncopied_bytes));
+        was_due
+    }
+
+    fn take_step(&mut self, store: &RocksStore, replica: &Replica) -> Result<bool, StorageError> {
+        let Some(mut sweep) = self.sweep.take().map_or_else(|| self.due_sweep(store, replica), |it| Ok(Some(it)))?
+        else {
             let joined = if is_ingesting(store) { None } else { self.joiner.step(store, replica)? };
             if let Some((count, sequence_number)) = joined {
                 self.joined = (self.joined.0 + count, sequence_number);
@@ -123,7 +132,7 @@ impl Reclaimer {
         Ok(true)
     }
 
-    fn due_sweep(&mut self, store: &RocksStore) -> Result<Option<Sweep>, StorageError> {
+    fn due_sweep(&mut self, store: &RocksStore, replica: &Replica) -> Result<Option<Sweep>, StorageError> {
         self.payloads += store.take_flushed(Table::Payloads);
         self.items += store.take_flushed(Table::Items);
         let (free_bytes, is_short) = (free_bytes(&self.folder), is_short_of_room(&self.folder, store.upkeep_bytes()));
@@ -142,12 +151,16 @@ impl Reclaimer {
         // A look rewrites ingested tables, so those count as what it may hide in.
         let is_look_due =
             unknown_bytes > allowed_of(all_bytes + table_bytes) / 4 || (unknown_bytes > 0 && (is_short || has_rested));
-        let sweep =
-            |table| Sweep { table, from: Vec::new(), last_emptied: None, is_thorough: false, took: Duration::ZERO };
-        // A compaction of the items may run meanwhile.
-        let kept_bytes = store.upkeep_bytes().min(free_bytes.saturating_sub(reserve_bytes(&self.folder)));
-        let room_bytes = (free_bytes - kept_bytes) / ROOM_SHARE;
-        let last_emptied = if self.is_emptying { self.oldest(all_bytes / FILES_SHARE, room_bytes)? } else { None };
+        let sweep = |table| Sweep {
+            table,
+            from: Vec::new(),
+            last_emptied: None,
+            uncopied_bytes: 0,
+            is_thorough: false,
+            took: Duration::ZERO,
+        };
+        let (last_emptied, uncopied_bytes) =
+            if self.is_emptying { self.plan_emptying(all_bytes / FILES_SHARE, store, replica)? } else { (None, 0) };
         let frees_joined = self.joined.0 > (table_bytes / TABLE_BYTES_PER_JOINED_FILE).min(store.blob_file_count() / 2)
             && store.property(Table::Payloads, "rocksdb.oldest-snapshot-sequence") >= self.joined.1
             && !is_ingesting(store)
@@ -158,7 +171,7 @@ impl Reclaimer {
         let is_thorough = last_emptied.is_some() || frees_joined;
         if is_thorough || is_look_due {
             self.payloads = Written::default();
-            return Ok(Some(Sweep { last_emptied, is_thorough, ..sweep(Table::Payloads) }));
+            return Ok(Some(Sweep { last_emptied, uncopied_bytes, is_thorough, ..sweep(Table::Payloads) }));
         }
         // RocksDB compacts the items as they grow, which they do not on a full disk.
         let unswept_bytes = store.unswept_bytes.load(Ordering::Relaxed);
@@ -183,8 +196,29 @@ impl Reclaimer {
         Ok(self.items.deletions > deletions_max)
     }
 
-    /// The last of the oldest blob files that together have about the wanted size, and surely fit the room.
-    fn oldest(&self, wanted_bytes: u64, room_bytes: u64) -> Result<Option<u64>, StorageError> {
+    /// Chooses the files to empty, and keeps the room for their copies from all writes.
+    fn plan_emptying(
+        &self,
+        wanted_bytes: u64,
+        store: &RocksStore,
+        replica: &Replica,
+    ) -> Result<(Option<u64>, u64), StorageError> {
+        let upkeep_bytes = store.upkeep_bytes();
+        let room_bytes = |promised_bytes| {
+            let free_bytes = free_bytes(&self.folder).saturating_sub(promised_bytes);
+            // A compaction of the items may run meanwhile.
+            (free_bytes - upkeep_bytes.min(free_bytes.saturating_sub(reserve_bytes(&self.folder)))) / ROOM_SHARE
+        };
+        // The room is kept first, so that each write either leaves it or is counted.
+        let (_, kept_bytes) = self.oldest(wanted_bytes, room_bytes(0))?;
+        store.keep_for_emptying(kept_bytes);
+        let (last, bytes) = self.oldest(wanted_bytes, room_bytes(replica.recall_room()).min(kept_bytes))?;
+        store.keep_for_emptying(bytes);
+        Ok((last, bytes))
+    }
+
+    /// The last of the oldest blob files that together have about the wanted size and surely fit the room, and that size.
+    fn oldest(&self, wanted_bytes: u64, room_bytes: u64) -> Result<(Option<u64>, u64), StorageError> {
         let (mut last, mut sum_bytes) = (None, 0);
         for BlobFile { number, bytes } in BlobFile::list(&self.folder)? {
             if sum_bytes > wanted_bytes || sum_bytes + bytes > room_bytes {
@@ -192,7 +226,7 @@ impl Reclaimer {
             }
             (last, sum_bytes) = (Some(number), sum_bytes + bytes);
         }
-        Ok(last)
+        Ok((last, sum_bytes))
     }
 
     /// Returns whether the sweep goes on.
@@ -229,6 +263,7 @@ impl Reclaimer {
             set(&[("enable_blob_garbage_collection", "false")])?;
         }
         sweep.from = [&last[..], &[0]].concat();
+        sweep.uncopied_bytes = sweep.uncopied_bytes / ends.len() as u64 * ends.len().saturating_sub(count) as u64;
         Ok(ends.len() > count)
     }
 }

@@ -16,6 +16,7 @@ use cellmesh_replica::Table;
 use rocksdb::LiveFile;
 
 use crate::aside::names_in;
+use crate::blob_files::BlobFile;
 use crate::rocks::{RocksStore, family, file_name};
 use crate::segment_files::{AMPLE_BYTES, AMPLE_TIME};
 use crate::spares::Spares;
@@ -33,6 +34,8 @@ pub(crate) struct Upkeep {
     pub compacting_bytes: u64,
     /// What the vital spares will take that are not made yet.
     sparing_bytes: u64,
+    /// What a sweep will yet copy out of the blob files that it empties.
+    emptying_bytes: u64,
     holds_until: Instant,
     /// Where room is short, it holds only for these versions of the tables, and while about so much is free.
     basis: Option<([u64; Table::ALL.len()], u64)>,
@@ -113,8 +116,23 @@ impl RocksStore {
 
     /// The most that the store may yet write without being given anything.
     pub(crate) fn owed_bytes(&self) -> u64 {
-        let Upkeep { compacting_bytes, sparing_bytes, .. } = self.upkeep();
-        compacting_bytes + sparing_bytes
+        let Upkeep { compacting_bytes, sparing_bytes, emptying_bytes, .. } = self.upkeep();
+        compacting_bytes + sparing_bytes + emptying_bytes
+    }
+
+    /// Keeps so much room for what a sweep copies out of blob files.
+    pub(crate) fn keep_for_emptying(&self, bytes: u64) {
+        if self.emptying_bytes.swap(bytes, Relaxed) != bytes {
+            *self.upkeep.lock() = None;
+        }
+    }
+
+    /// That room, less the files that the sweep's step has begun. Nothing else writes a blob file that is not listed for long.
+    fn left_to_empty_bytes(&self) -> u64 {
+        let bytes = self.emptying_bytes.load(Relaxed);
+        let files = if bytes > 0 { BlobFile::list(self.folder()).unwrap_or_default() } else { Vec::new() };
+        let listed_bytes = self.property(Table::Payloads, "rocksdb.total-blob-file-size");
+        bytes.saturating_sub(files.iter().map(|file| file.bytes).sum::<u64>().saturating_sub(listed_bytes))
     }
 
     pub(crate) fn upkeep(&self) -> Upkeep {
@@ -131,13 +149,15 @@ impl RocksStore {
         let (began, versions, copied_bytes) = (Instant::now(), versions(), self.copied_bytes_max());
         // The copies get spares and parities too.
         let (bytes, free_bytes) = (copied_bytes + copied_bytes / 4, free_bytes(self.folder()));
-        let upkeep = if free_bytes < 2 * bytes + AMPLE_BYTES {
+        let emptying_bytes = self.emptying_bytes.load(Relaxed);
+        let upkeep = if free_bytes < 2 * bytes + emptying_bytes + AMPLE_BYTES {
             let compacting_bytes = bytes - self.unlisted_bytes().min(copied_bytes);
-            let sparing_bytes = Spares::owed_bytes(self).unwrap_or(0);
-            let rest = (began.elapsed() * TIME_SHARE).max(Duration::from_millis(2));
-            Upkeep { compacting_bytes, sparing_bytes, holds_until: began + rest, basis: Some((versions, free_bytes)) }
+            let (sparing_bytes, emptying_bytes) = (Spares::owed_bytes(self).unwrap_or(0), self.left_to_empty_bytes());
+            let holds_until = began + (began.elapsed() * TIME_SHARE).max(Duration::from_millis(2));
+            Upkeep { compacting_bytes, sparing_bytes, emptying_bytes, holds_until, basis: Some((versions, free_bytes)) }
         } else {
-            Upkeep { compacting_bytes: bytes, sparing_bytes: 0, holds_until: began + AMPLE_TIME, basis: None }
+            let holds_until = began + AMPLE_TIME;
+            Upkeep { compacting_bytes: bytes, sparing_bytes: 0, emptying_bytes: 0, holds_until, basis: None }
         };
         *last.insert(upkeep)
     }
