@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, Span, overlap, probe};
 use cellmesh_replica::{Record, Source};
+use itertools::Itertools;
 
 use super::deferred::Waiting;
 use super::outlet::Load;
@@ -102,7 +103,9 @@ impl Crowds {
         if start < positions.end && (is_due || (is_urgent && *early_windows_left > 0)) {
             *early_windows_left = if is_due { EARLY_WINDOWS_MAX } else { *early_windows_left - 1 };
             *tick_ends_at = next_tick(now, gap).max(*tick_ends_at);
-            windows.push_back(SharedWindow::new(start..positions.end));
+            // Only a link that has all of a window's records can make it, and the others may lack the same as this one.
+            let borders = [start, start.max(positions.start), positions.end].into_iter().dedup();
+            windows.extend(borders.tuple_windows().map(|(start, end)| SharedWindow::new(start..end)));
         }
         let ends = positions.start + 1..=positions.end;
         let windows = windows.iter().filter(|window| ends.contains(&window.positions.end)).cloned().collect();

@@ -374,9 +374,15 @@ impl Tail {
         }
     }
 
-    /// Queues the windows of each span's crowd, and adds the other spans' records to the link's own window. What came after a
-    /// crowd's last window waits for the next, and so does all of a resting span.
-    pub fn close_deferred(&mut self, crowds: &WindowsBySpan, resting: &Spans, wire_bytes_max: usize, config: &Config) {
+    /// Queues the windows of each span's crowd. What came after a crowd's last window waits for the next, and so does all of a resting
+    /// span. The other spans' records go to the link's own window, unless that is left to [`Self::hurry_deferred`].
+    pub fn close_deferred(
+        &mut self,
+        (crowds, resting): (&WindowsBySpan, &Spans),
+        is_hurried: bool,
+        wire_bytes_max: usize,
+        config: &Config,
+    ) {
         for mut deferred in self.deferred.take(&RING) {
             if resting.overlaps(&deferred.span) {
                 probe!("sync: a span rested on a full line");
@@ -384,6 +390,8 @@ impl Tail {
             } else if let Some(windows) = crowds.get(&(deferred.span.start.clone(), deferred.span.end.clone())) {
                 windows.iter().for_each(|window| self.take_part(&mut deferred, window, wire_bytes_max, config));
                 self.deferred.put_back(Deferred { is_in_crowd: true, ..deferred });
+            } else if is_hurried {
+                self.deferred.put_back(deferred);
             } else {
                 self.add_all(&deferred.records, &deferred.span);
             }

@@ -140,6 +140,16 @@ fn links_that_are_all_hurried_each_second_still_share() {
 }
 
 #[test]
+fn links_that_are_all_hurried_early_in_each_second_still_share() {
+    let mut net = busy_fleet();
+    let hurry = |net: &mut Net, step| SHIPS.filter(|_| step % 10 == 1).for_each(|ship| net.link(HOME, ship).hurry());
+    for sent in count(&mut net, 50, hurry) {
+        assert!(sent.shared_frames_sent >= 5, "{sent:?}");
+    }
+    finish(net);
+}
+
+#[test]
 fn the_ships_of_a_late_home_stay_in_their_shared_windows() {
     let mut net = busy_fleet();
     let hold_up = |net: &mut Net, step| net.hold(HOME, TaskKind::Send, step % 80 < 70);
