@@ -170,7 +170,7 @@ impl Config {
 /// and leaves out what came from the peer.
 #[derive(Clone, Copy, Debug)]
 pub struct Sharing {
-    /// How many links must follow the same span.
+    /// How many links must follow the same span. Half as many must have the same pace.
     pub links_min: usize,
     /// The least that a window's records must weigh.
     pub window_bytes_min: usize,

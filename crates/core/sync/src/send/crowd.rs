@@ -91,7 +91,8 @@ impl Crowds {
     ) -> Option<Vec<Arc<SharedWindow>>> {
         let crowd = self.crowds.entry((span.start.clone(), span.end.clone())).or_default();
         crowd.members.insert(peer, Member { gap, until: now + MEMBERSHIP + 2 * gap, position: positions.end });
-        if crowd.members.values().filter(|member| member.gap == gap).count() < links_min {
+        let alike_count = crowd.members.values().filter(|member| member.gap == gap).count();
+        if crowd.members.len() < links_min || alike_count < links_min / 2 {
             crowd.paces.remove(&gap);
             return None;
         }

@@ -160,6 +160,22 @@ fn the_ships_of_a_late_home_stay_in_their_shared_windows() {
     finish(net);
 }
 
+/// A known bug: see `journal/a-late-crowd.md`.
+#[test]
+#[should_panic(expected = "windows of its own")]
+fn known_bug_a_home_that_merges_its_ships_windows_in_bursts_makes_them_windows_of_their_own() {
+    let mut net = busy_fleet();
+    // Each ship's last seconds arrive together, as from the queue of a late home.
+    let bunch = |net: &mut Net, step: u64| {
+        let ship = SHIPS.start + (step / 10) as usize % SHIPS.len();
+        step.is_multiple_of(10).then(|| net.congest(ship, HOME, Duration::from_secs(5)));
+    };
+    work(&mut net, 60, bunch);
+    for sent in count(&mut net, 60, bunch) {
+        assert!(sent.shared_frames_sent >= 6, "a link made windows of its own: {sent:?}");
+    }
+}
+
 #[test]
 fn links_with_little_memory_share_the_windows_of_a_key_that_keeps_changing() {
     let mut net = fleet();
