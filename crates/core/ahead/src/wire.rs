@@ -13,6 +13,8 @@ pub(crate) enum Message {
     Page(Box<Page>),
     /// One for each of the message's frames.
     Keys(Vec<Note>),
+    /// From protocol 9 on, to a field cell: homes have this on their disks. It comes before the keys that it concerns.
+    Homed(Packed),
 }
 
 /// A message on the lane for goals.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Frame, Now, RING, Spans, Vector};
+use cellmesh_crdt::protocol::V9;
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, RING, Spans, Vector};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::fetch::{Carried, Stream};
 use cellmesh_sync::{Error, Malformed};
@@ -16,7 +17,7 @@ use crate::lists::{List, Lister, Rounds};
 use crate::overlay::Room;
 use crate::reads::Shown;
 use crate::share::bytes_per_second;
-use crate::wire::Message;
+use crate::wire::{Message, Packed};
 use crate::{KeysStep, LinkMessage, Name, Neighbor, ReadAhead};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
@@ -43,7 +44,9 @@ struct Channel {
     /// Packed messages, in order.
     unsent: Vec<Bytes>,
     /// Keys that may leave once the log is synced to here.
-    unsynced: Option<(Lsn, Vec<Said>)>,
+    unsynced: Option<(Lsn, Vec<Said>, Knowledge)>,
+    /// What the peer has been told of homes.
+    told_homed: Knowledge,
 }
 
 impl Channel {
@@ -55,11 +58,33 @@ impl Channel {
     }
 
     fn send_synced_keys(&mut self, to: &Neighbor, ahead: &ReadAhead) {
-        if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
+        if let Some((_, keys, homed)) = self.unsynced.take_if(|(lsn, ..)| *lsn <= ahead.overlay.replica.synced()) {
+            if !homed.is_empty() {
+                self.send(&Message::Homed(Packed(homed)), Vec::new(), ahead);
+            }
             let reckoned_bytes = keys.iter().map(Said::wire_bytes).sum();
             self.send_keys(keys, to, ahead);
             self.fetcher.note_packed(reckoned_bytes, self.unsent.last().map_or(0, Bytes::len));
         }
+    }
+
+    /// What homes have of the writes that these answers bring, unless the peer has been told. A fetched key counts with
+    /// all that its sender knew, and would otherwise lose its tick to other keys' writes.
+    fn news_of_homes(&mut self, answers: &[Said], to: &Neighbor, ahead: &ReadAhead) -> Knowledge {
+        let (replica, mut news) = (&ahead.overlay.replica, Knowledge::default());
+        if !replica.allows(V9) || !(to.link.is_to_holder() || to.link.is_in_field()) {
+            return news;
+        }
+        for Said { frame, .. } in answers.iter().filter(|said| matches!(said.note, Note::State(..))) {
+            let untold = frame.upto.lacked_by(&self.told_homed.least(&frame.span));
+            if !untold.is_empty() {
+                let (span, homed) = replica.homed_around(&frame.span, !to.link.is_in_field());
+                let homed = homed.meet(&untold);
+                self.told_homed.raise(&span, &homed);
+                news.raise(&span, &homed);
+            }
+        }
+        news.over(to.link.spans().iter())
     }
 
     fn send_keys(&mut self, keys: Vec<Said>, to: &Neighbor, ahead: &ReadAhead) {
@@ -176,6 +201,7 @@ impl Worker {
                 (notes.len() == keys.len()).then_some(()).ok_or(Malformed::new("a fetch has no key"))?;
                 channel.unread_keys.extend(notes.into_iter().zip(keys));
             }
+            (Message::Homed(Packed(homed)), _) => channel.fetcher.hear_of_homes(&homed, from)?,
             (Message::Page(page), _) => {
                 // A field cell may speak only of what it was given.
                 let mut given =
@@ -310,11 +336,12 @@ impl Worker {
                 keys.into_iter().partition(|said| matches!(said.note, Note::Ask { .. } | Note::Withdraw));
             channel.send_keys(asks, to, ahead);
             // The knowledge that came with a key may be ahead of the key's own last change.
-            channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys));
+            let homed = channel.news_of_homes(&keys, to, ahead);
+            channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys, homed));
             channel.send_synced_keys(to, ahead);
         }
         step.messages.extend(channel.unsent.drain(..).map(|message| (to.id, message)));
-        step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
+        step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, ..)| *lsn)).min();
         keys_left <= keys_max / 8 && channel.unsynced.is_none()
     }
 

@@ -52,13 +52,13 @@ pub enum Kept {
 }
 
 /// A place in the list of lost values, which is in order of position.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LostCursor(Blob);
 
 /// How often the list of lost values has changed in this run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LostChanges {
-    /// By gaining some.
+    /// By gaining some, or by a new [doubt](Replica::doubt_payloads).
     pub listed: u64,
     /// By a payload that came back.
     pub restored: u64,
@@ -80,6 +80,16 @@ impl LostList {
         self.has_any.load(Ordering::Acquire) && self.positions.read().contains(&position)
     }
 
+    /// So many of the first positions, and the last.
+    pub fn first_and_last(&self, count: usize) -> Vec<Position> {
+        let positions = self.positions.read();
+        positions.iter().take(count).chain(positions.last()).copied().collect()
+    }
+
+    pub fn count_listed(&self) {
+        self.listed.fetch_add(1, Ordering::Release);
+    }
+
     fn change(&self, change: impl FnOnce(&mut BTreeSet<Position>)) {
         let mut positions = self.positions.write();
         change(&mut positions);
@@ -91,6 +101,10 @@ impl LostCursor {
     /// Before all at this position.
     pub fn before(position: Position) -> Self {
         Self(Blob::fused(PREFIX, &position.0.to_be_bytes()))
+    }
+
+    pub(crate) fn at(value: &LostValue) -> Self {
+        Self(value.note_name())
     }
 
     /// Just after this one.
@@ -250,7 +264,7 @@ impl Replica {
         if !lost.is_empty() {
             self.log_notes(lost.iter().map(LostValue::note).collect());
             self.lost.change(|positions| positions.extend(lost.iter().map(LostValue::position)));
-            self.lost.listed.fetch_add(1, Ordering::Release);
+            self.lost.count_listed();
         }
     }
 
@@ -281,7 +295,9 @@ impl Replica {
         let listed = Vec::from_iter(self.lost.positions.read().range(positions.clone()).copied());
         listed.into_iter().try_for_each(|position| {
             self.unlist(position, &self.read_lost(&LostCursor::before(position).0, &LostCursor::default(), usize::MAX)?)
-        })
+        })?;
+        self.forget_doubts(positions);
+        Ok(())
     }
 
     /// Reads which positions have notes, at a start.
@@ -322,6 +338,8 @@ impl Replica {
         if values.is_empty() {
             return Ok(());
         }
+        self.health.check_not_stopped()?;
+        self.doubt_payloads(values);
         self.put_notes_in_reserve(values.iter().map(|value| Note { name: value.note_name(), value: None }).collect())?;
         if self.read_lost(&LostCursor::before(position).0, &LostCursor::default(), 1)?.is_empty() {
             self.lost.change(|positions| _ = positions.remove(&position));

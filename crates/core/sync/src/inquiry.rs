@@ -213,6 +213,7 @@ impl Inquiry {
         let mut homed =
             if self.peer == Peer::Holder { (*replica.published().knowledge).clone() } else { replica.homed() };
         others.iter().for_each(|other| homed.join(&other.lock().homed));
+        (self.peer != Peer::Holder).then(|| replica.leave_out_doubted(&mut homed));
         let homed = homed.over(spans.iter());
         let homed =
             Knowledge::from(Vec::from_iter(homed.iter().map(|(at, all)| (at.clone(), all.for_actors_of(&actors)))));

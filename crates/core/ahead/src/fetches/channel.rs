@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellmesh_crdt::protocol::V9;
-use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Position, Span, Vector, probe};
+use cellmesh_replica::Replica;
 use cellmesh_sync::fetch::{self, Carried};
 use cellmesh_sync::{Error, Malformed};
 
@@ -29,6 +30,9 @@ const BACKGROUND_MAX: usize = 256;
 const ADVANCE: RangeInclusive<Duration> = Duration::from_secs(50)..=Duration::from_secs(200);
 /// They leave this much of the link's queue to others.
 const ROOM_KEPT_BYTES: usize = 8 << 10;
+
+/// The most that is kept of what a neighbour says of homes.
+const HOMED_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Ask {
     pub need: Vector,
@@ -62,6 +66,8 @@ pub(crate) struct Fetcher {
     /// What the last answers were reckoned to take, and what they took.
     answer_bytes: [usize; 2],
     responder: Responder,
+    /// What the peer has said that homes have. It counts as far as its keys then bring those writes.
+    homed: Knowledge,
     pub gifts: Gifts,
 }
 
@@ -170,6 +176,21 @@ impl Fetcher {
             .insert((Reverse(request.claim.rank()), bytes_per_read, request.key.clone()), (request, bytes));
     }
 
+    pub fn hear_of_homes(&mut self, homed: &Knowledge, from: &Neighbor) -> Result<(), Malformed> {
+        self.homed.join(homed);
+        let is_fit = from.link.is_uplink() || (from.link.is_in_field() && self.homed.memory_bytes() <= HOMED_BYTES_MAX);
+        is_fit.then_some(()).ok_or(Malformed::new("only a field cell is told what homes have, and of few writes"))
+    }
+
+    /// Saves that word before a key that knows these writes. A neighbour may be stolen, but it has vouchers for those.
+    fn note_homed(&self, key: &Span, upto: &Vector, from: &Neighbor, replica: &Replica) {
+        let Some(span) = self.homed.stretches_over(key.clone()).next() else { return };
+        let homed = Knowledge::from(vec![(span.clone(), self.homed.least(span).meet(upto))]);
+        if replica.note_homed(&homed.over(from.link.spans().iter())) {
+            replica.save_homed();
+        }
+    }
+
     pub fn receive(
         &mut self,
         (note, mut carried): (Note, Carried),
@@ -240,6 +261,7 @@ impl Fetcher {
                 {
                     Vector::default()
                 } else {
+                    self.note_homed(&span, &upto, from, replica);
                     let fetched = Fetched::new(key.clone(), base.clone(), upto, units);
                     match ahead.overlay.absorb(&fetched, now) {
                         Ok(true) => {
@@ -369,7 +391,6 @@ impl Fetcher {
 #[cfg(test)]
 mod tests {
     use cellmesh_crdt::{Actor, RING, Spans, Tier};
-    use cellmesh_replica::Replica;
     use cellmesh_replica::memory::MemoryDisk;
     use cellmesh_sync::{Budget, LinkSync, Path};
 

@@ -1,10 +1,10 @@
-//! What was shown when, and what was written where. Both are read only when something is lost.
+//! What was shown when, and what was written where. Both are read only when something is lost, or has yet to come here.
 //!
 //! Both forget by rounding up. A session may then be ended that saw nothing lost, but never the other way round.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Vector};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Position, Vector};
 use cellmesh_map::Stretch;
 
 use super::place::Place;
@@ -126,6 +126,13 @@ impl Writes {
         *sequence = dot.sequence.max(*sequence);
     }
 
+    /// Of these writes, the last of each actor that may have been to a position, and those that may have been anywhere.
+    pub fn at(&self, position: Position, writes: &Vector) -> [Vector; 2] {
+        let placed = self.recent.iter().filter(|(stretch, _)| stretch.contains(position)).map(|(_, dot)| *dot);
+        let unplaced = self.unplaced.iter().map(|(actor, sequence)| Dot { actor: *actor, sequence: *sequence });
+        [Vector::from_iter(placed).meet(writes), Vector::from_iter(unplaced).meet(writes)]
+    }
+
     /// The writes of this cell's clients among what is lost.
     pub fn among(&self, loss: &Loss, cell: &CellId) -> Knowledge {
         let last = |actor: Actor| if actor.is_of(cell) { u64::MAX } else { *self.unplaced.get(&actor).unwrap_or(&0) };
@@ -145,7 +152,7 @@ impl Writes {
 
 #[cfg(test)]
 mod tests {
-    use cellmesh_crdt::{Border, Position, RING};
+    use cellmesh_crdt::{Border, RING};
 
     use super::*;
 

@@ -198,6 +198,17 @@ impl<W: Work> Forwarder<W> {
         self.router.lock().shown(span)
     }
 
+    /// The same, in the ranges whose requests go to another field cell.
+    pub fn shown_by_field_cells(&self, stretch: Stretch) -> Knowledge {
+        self.router.lock().shown_by_field_cells(stretch)
+    }
+
+    /// Of these writes that other cells ran for this one's clients, those that may have been to a position, and those
+    /// whose places are not known. It is slow.
+    pub fn writes_at(&self, position: Position, writes: &Vector) -> [Vector; 2] {
+        self.router.lock().writes_at(position, writes)
+    }
+
     /// Owes this cell's clients what another cell may have shown them, in the ranges that it forwards.
     pub fn owe_where_forwarded(&self, source: &CellId, shown: &Knowledge, now: Now) {
         self.with_router(now, |router| router.owe_where_forwarded(source, shown, now));

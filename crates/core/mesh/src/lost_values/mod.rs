@@ -3,7 +3,10 @@
 //! Sync never brings one, since its write is known. So on each link a cell *searches*: it asks for all that it has lost in
 //! the peer's ranges, one question at a time. It searches again when it has lost more, when the map changes, and when the
 //! peer may have more to give. A cell that has lost nothing says nothing.
+//!
+//! A field cell's search at a core cell goes on to the payloads that it [doubts](cellmesh_replica::Replica::doubt_payloads).
 
+mod doubts;
 mod giving_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +17,7 @@ use cellmesh_map::{Map, Stretch, Version};
 use cellmesh_replica::{Kept, LostChanges, LostCursor, LostValue, Lsn, Refusal};
 use itertools::Itertools;
 
+use self::doubts::Review;
 use self::giving_up::GivingUp;
 use crate::fleet::Roster;
 use crate::local::Local;
@@ -29,6 +33,8 @@ const CORE_ANSWER_BYTES_MAX: usize = 1 << 20;
 const FIELD_ANSWER_BYTES_MAX: usize = 32 << 10;
 /// No cell takes a larger value.
 const PAYLOAD_BYTES_MAX: usize = 512 << 20;
+/// A question that starts here only asks whether the peer's disk has the payload.
+const PAST_THE_END: usize = usize::MAX;
 
 #[derive(Default)]
 pub(crate) struct LostValues {
@@ -40,6 +46,7 @@ pub(crate) struct LostValues {
     /// The log has every payload that has come up to here.
     restored_at: Lsn,
     giving_up: GivingUp,
+    review: Review,
 }
 
 /// The searches on one link.
@@ -63,6 +70,9 @@ struct Search {
     outcome: Outcome,
     /// Where the list goes on after `asked`, unless it has ended.
     next: Option<LostCursor>,
+    /// The same for the doubted values, which come next, one by one.
+    next_doubted: Option<LostCursor>,
+    is_about_doubt: bool,
     /// The values of the question that is under way.
     asked: VecDeque<LostValue>,
     /// What has come of the first.
@@ -112,7 +122,11 @@ impl LostValues {
         if earlier.restored != self.changes.restored {
             std::mem::take(&mut self.disappointed).iter().for_each(|cell| send(cell, Message::Restored, local));
         }
-        let Some(map) = local.admitted_map().filter(|_| local.replica.lost_key_count() > 0) else { return };
+        let has_doubts = local.replica.next_doubted(&LostCursor::default()).is_some();
+        has_doubts.then(|| self.review.poll(local));
+        let Some(map) = local.admitted_map().filter(|_| has_doubts || local.replica.lost_key_count() > 0) else {
+            return;
+        };
         // Field cells' links are dear, so they wait while a core cell is answering.
         let mut core_answered_at = None;
         let peers = local.peers.iter().map(|(cell, peer)| (peer.tier == Tier::Field, cell.clone()));
@@ -138,7 +152,7 @@ impl LostValues {
             }
             Message::Answers(answers) => {
                 let line = self.lines.entry(from.clone()).or_default();
-                match line.search.as_mut().and_then(|search| search.hear(answers, local)) {
+                match line.search.as_mut().and_then(|search| search.hear(answers, is_core(from, local), local)) {
                     Some(lsn) => self.restored_at = self.restored_at.max(lsn),
                     None => return local.close(from, "it sent payloads that nobody had asked for".into()),
                 }
@@ -154,7 +168,7 @@ impl LostValues {
 
     /// A field cell can be stolen, so it is told nothing of a range that does not list it.
     fn answer(&mut self, from: &CellId, values: &[LostValue], mut offset: usize, local: &Local) -> Vec<Answer> {
-        let is_from_core = local.peers[from].tier == Tier::Core;
+        let is_from_core = is_core(from, local);
         let mut room_bytes =
             if is_from_core && local.is_core() { CORE_ANSWER_BYTES_MAX } else { FIELD_ANSWER_BYTES_MAX };
         let mut answers = Vec::new();
@@ -162,7 +176,11 @@ impl LostValues {
             let is_listed = |map: &Map| map.range_at(value.position()).member(from).is_some();
             let may_know = local.map().is_some_and(|map| local.may_sync(map, from) && (is_from_core || is_listed(map)));
             answers.push(match may_know.then(|| local.replica.kept_of(value, local.now).ok()).flatten() {
+                Some(Kept::Payload(_)) if offset == PAST_THE_END && self.restored_at > local.replica.synced() => {
+                    Answer::NotYet
+                }
                 Some(Kept::Payload(payload)) => {
+                    is_from_core.then(|| local.replica.doubt_payloads(std::slice::from_ref(value)));
                     let start = offset.min(payload.len());
                     let end = payload.len().min(start + room_bytes);
                     room_bytes -= end - start;
@@ -196,7 +214,8 @@ impl Line {
         if is_due {
             let outcome = Outcome { scope, at: local.now.uptime, is_open: false, has_failed: false };
             let (next, asked, pieces, is_outdated) = (Some(LostCursor::default()), VecDeque::new(), Vec::new(), false);
-            self.search = Some(Search { outcome, next, asked, pieces, is_outdated });
+            let (next_doubted, is_about_doubt) = (is_core(cell, local).then(LostCursor::default), false);
+            self.search = Some(Search { outcome, next, next_doubted, is_about_doubt, asked, pieces, is_outdated });
             self.ask(cell, map, local);
         }
     }
@@ -209,7 +228,8 @@ impl Line {
         }
         if !search.asked.is_empty() {
             let count = if search.pieces.is_empty() { ASKED_MAX } else { 1 };
-            let ask = Message::Ask(search.asked.iter().take(count).cloned().collect(), search.pieces.len());
+            let offset = if search.is_about_doubt { PAST_THE_END } else { search.pieces.len() };
+            let ask = Message::Ask(search.asked.iter().take(count).cloned().collect(), offset);
             return local.send_after_map(cell, &message::Message::LostValues(ask));
         }
         let Search { outcome, is_outdated, .. } = *search;
@@ -245,11 +265,17 @@ impl Search {
                 }
             }
         }
+        while self.asked.is_empty()
+            && let Some(value) = self.next_doubted.take().and_then(|from| local.replica.next_doubted(&from))
+        {
+            (self.next_doubted, self.is_about_doubt) = (Some(LostCursor::after(&value)), true);
+            self.asked.extend(map.range_at(value.position()).member(cell).map(|_| value));
+        }
         Ok(())
     }
 
     /// Returns the place in the log that has the payloads, unless these are no answers to the question.
-    fn hear(&mut self, answers: Vec<Answer>, local: &Local) -> Option<Lsn> {
+    fn hear(&mut self, answers: Vec<Answer>, is_from_core: bool, local: &Local) -> Option<Lsn> {
         let (mut lsn, count) = (Lsn::default(), answers.len());
         self.outcome.at = local.now.uptime;
         for (index, answer) in answers.into_iter().enumerate() {
@@ -259,9 +285,11 @@ impl Search {
                     self.pieces.extend_from_slice(&piece);
                     return (index + 1 == count && self.pieces.len() <= PAYLOAD_BYTES_MAX).then_some(lsn);
                 }
+                Answer::End(_) if self.is_about_doubt => local.replica.note_payload_homed(value),
                 Answer::End(end) => match local.replica.restore_payload(value, Blob::fused(&self.pieces, &end)) {
                     Ok(restored_at) => {
                         probe!("mesh: another cell had a lost payload");
+                        is_from_core.then(|| local.replica.note_payload_homed(value));
                         lsn = restored_at;
                     }
                     Err(_) => self.outcome.has_failed = true,
@@ -274,6 +302,10 @@ impl Search {
         }
         (count > 0).then_some(lsn)
     }
+}
+
+fn is_core(peer: &CellId, local: &Local) -> bool {
+    local.peers[peer].tier == Tier::Core
 }
 
 fn send(to: &CellId, message: Message, local: &mut Local) {

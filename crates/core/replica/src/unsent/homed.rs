@@ -27,6 +27,11 @@ pub(crate) struct Homed {
 }
 
 impl Homed {
+    /// Whether it is that of a field cell with a map.
+    pub fn is_heard(&self) -> bool {
+        !self.core_names.is_empty()
+    }
+
     pub fn is_of_core(&self, actor: Actor) -> bool {
         actor == Actor::ROUND || self.core_names.binary_search(&actor.name_bits()).is_ok()
     }
@@ -59,18 +64,22 @@ impl Replica {
         self.unsent.hearing.lock().homed.clone()
     }
 
-    /// What this field cell has heard that homes have on their disks.
+    /// What this field cell has heard that homes have on their disks, but for the keys whose payloads it doubts.
     pub fn homed(&self) -> Knowledge {
-        self.homed_now().known.clone()
+        let mut known = self.homed_now().known.clone();
+        self.leave_out_doubted(&mut known);
+        known
     }
 
-    /// Adds to that.
-    pub fn note_homed(&self, known: &Knowledge) {
+    /// Adds to that, and returns whether any of it is news.
+    pub fn note_homed(&self, known: &Knowledge) -> bool {
         let hearing = &mut *self.unsent.hearing.lock();
-        if !hearing.homed.known.covers_all(known) {
+        let is_news = !hearing.homed.known.covers_all(known);
+        if is_news {
             Arc::make_mut(&mut hearing.homed).known.join(known);
             hearing.is_unsaved = true;
         }
+        is_news
     }
 
     /// The same for one span.

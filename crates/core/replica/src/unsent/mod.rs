@@ -5,8 +5,10 @@
 //! names of the keys with unsent ones are kept: see [`removals`].
 //!
 //! A version that was replaced needs no look. A home that has the write which replaced it has seen it too.
+//! A dot proves nothing where damage has taken a payload: see [`doubts`].
 
 mod bounds;
+mod doubts;
 mod homed;
 mod large;
 mod naming;
@@ -34,6 +36,8 @@ pub(crate) struct Unsent {
     walked: Mutex<walked::Walked>,
     /// It is locked before the hearing.
     bounds: Mutex<bounds::Bounds>,
+    /// It is locked after any key, and before the notes.
+    doubts: Mutex<doubts::Doubts>,
     /// A core cell has none. It is locked before any key.
     pub removals: Mutex<Option<UnsentRemovals>>,
 }
@@ -69,6 +73,11 @@ impl Replica {
     ///
     /// Before a client is told so, [`Self::save_homed`] must have saved why.
     pub fn is_sent(&self, key: &[u8]) -> Result<bool, Refusal> {
+        let is_damaged = self.damaged().overlaps(&Border::around_key(Position::of(key), key));
+        Ok(!is_damaged && self.are_changes_homed(key)? && !self.has_doubted_value(key, &self.homed_now())?)
+    }
+
+    fn are_changes_homed(&self, key: &[u8]) -> Result<bool, Refusal> {
         self.health.check_readable()?;
         let (position, homed) = (Position::of(key), self.homed_now());
         let mut shard = self.cache.lock(position);
@@ -87,10 +96,27 @@ impl Replica {
         Ok(!self.has_unsent_row(&snapshot, key, &homed)?)
     }
 
-    /// Whether a home is known to have all of these writes in the span that this cell has not merged.
-    pub fn is_homed_beyond_own(&self, span: &Span, writes: &Vector) -> bool {
-        let (writes, own) = (Knowledge::from(vec![(span.clone(), writes.clone())]), self.latest(span).0);
-        self.homed_now().lacked_of(&writes.beyond(&own)).is_empty()
+    /// Those of these writes that this cell has not merged, and that no home is known to have.
+    pub fn unhomed_beyond_own(&self, writes: &Knowledge) -> Knowledge {
+        let own = Vec::from_iter(writes.spans().iter().map(|span| self.latest(span).0));
+        self.homed_now().lacked_of(&writes.beyond(&Knowledge::joined(&own)))
+    }
+
+    /// What the cell can tell a field cell of homes' disks, in the stretch of its knowledge that a key lies in.
+    /// The log must be synced up to its present end before that leaves.
+    pub fn homed_around(&self, key: &Span, is_core: bool) -> (Span, Vector) {
+        let stretch_in = |known: &Knowledge| known.stretches_over(key.clone()).next().unwrap_or(key).clone();
+        let known = if is_core {
+            self.latest(&stretch_in(&self.published().knowledge)).0
+        } else {
+            let homed = self.homed_now();
+            let mut near = homed.known.within(&stretch_in(&homed.known));
+            self.leave_out_doubted(&mut near);
+            near
+        };
+        let span = stretch_in(&known);
+        let least = known.least(&span);
+        (span, least)
     }
 
     /// About `count` keys from the start of the range. Among them is each that [is not sent](Self::is_sent) there, unless
@@ -110,14 +136,15 @@ impl Replica {
                 _ = removals.keys_from(*positions.start(), &homed).try_for_each(|(at, key)| page.add(*at, key));
             });
         }
+        self.add_doubted(&mut page, *positions.start(), &homed)?;
         page.trim();
         let next = (page.last < *positions.end()).then(|| Position(page.last.0 + 1));
         Ok(KeyPage { keys: page.keys.into_iter().collect(), next })
     }
 
-    /// Whether the span has unsent removals whose keys' names are not known.
+    /// Whether the span may have unsent changes whose keys' names are not known: removals, or what damage has taken.
     pub fn has_forgotten_unsent(&self, span: &Span) -> bool {
-        self.has_unsent_among(span, &self.homed_now(), |list| list.forgotten(span))
+        self.damaged().overlaps(span) || self.has_unsent_among(span, &self.homed_now(), |list| list.forgotten(span))
     }
 
     /// Whether some of these removals in the span are unsent. The list may still have those of a range that was dropped.
@@ -152,6 +179,10 @@ struct Page {
 }
 
 impl Page {
+    fn of_one_position(position: Position) -> Self {
+        Self { keys: BTreeSet::new(), last: position, count: 1 }
+    }
+
     /// Breaks if the key lies beyond the page.
     fn add(&mut self, position: Position, key: &Blob) -> ControlFlow<()> {
         if position <= self.last && self.keys.insert((position, key.clone())) && self.keys.len() / 2 > self.count {

@@ -364,6 +364,125 @@ fn a_restored_ship_says_what_its_backup_had_heard_until_it_links() {
 }
 
 #[test]
+fn a_write_that_a_neighbour_has_run_is_unsent_also_once_that_has_gone() {
+    for (parts, restarts) in [(false, false), (true, false), (true, true)] {
+        let (mut world, keys) = (convoy(), "{own}order {own}gone");
+        assert_eq!(world.run_at("a", "MSET {own}old 1 {own}gone 1; WAIT 5 0"), "OK; 5");
+        darken(&mut world, &[]);
+        let backup = world[FIELD].disk.copy();
+        world.run_at(FIELD, "SET {own}lost 1");
+        darken(&mut world, &[]);
+        darken(&mut world, &CONVOY);
+        world.run_at("truck", "SET {own}note 1");
+        world.reboot_on(FIELD, backup);
+        cut_off(&mut world, &CONVOY);
+        for _ in 0..10 * SECOND.as_millis() / STEP.as_millis() {
+            hold_all_frames(&mut world);
+            world.step();
+        }
+        assert_eq!(world.run_at(FIELD, "SET {own}order 1; DEL {own}gone; MESH SENT {own}order"), "OK; 1; [0]");
+        assert_eq!(world.run_at(FIELD, "GET {own}note; MESH SENT {own}note"), "1; [0]");
+        assert_eq!(world.sim.read(world.sim.index_of(&FIELD.into()), "EXISTS {own}order").as_deref(), None);
+        parts.then(|| world.cut(FIELD, &[&CORES[..], &CONVOY[1..]].concat()));
+        restarts.then(|| world.reboot(FIELD));
+        world.pass(30 * SECOND);
+        assert_eq!((sent(&mut world, FIELD, keys), unsent(&mut world, FIELD, "").1), ("00".into(), false));
+        assert!(restarts || sent(&mut world, FIELD, "{own}old") == "1");
+
+        world.reboot("truck");
+        darken(&mut world, &[]);
+        world.pass(60 * SECOND);
+        assert_eq!((sent(&mut world, FIELD, keys), listed(&mut world, FIELD)), ("11".into(), "".into()));
+    }
+}
+
+/// Saves a value that is large enough to be kept apart from its row.
+fn save_form(world: &mut World, cell: &str) {
+    let mut random = StdRng::seed_from_u64(0);
+    let form = String::from_iter((0..20_000).map(|_| random.sample(rand::distr::Alphanumeric) as char));
+    assert_eq!(world.run_at(cell, &format!("SET {{own}}form {form}; SET {{own}}note 1")), "OK; OK");
+    world.pass(PER_LINK);
+}
+
+fn lose_payloads(world: &mut World, cell: &str) {
+    world[cell].replica.trim_log().unwrap();
+    let disk = world[cell].disk.copy().without_payloads(|_| true).unwrap();
+    world.reboot_on(cell, disk);
+    assert_eq!(world[cell].replica.lost_key_count(), 1);
+}
+
+#[test]
+fn a_value_that_damage_took_is_unsent_until_a_home_has_the_write_that_replaced_it() {
+    let (mut world, keys) = (convoy(), "{own}form {own}note");
+    world.cut(FIELD, &[&CORES[..], &CONVOY[1..]].concat());
+    world.pass(15 * SECOND);
+    save_form(&mut world, FIELD);
+    lose_payloads(&mut world, FIELD);
+    darken(&mut world, &[]);
+    for cell in CONVOY {
+        assert_eq!((sent(&mut world, cell, keys), listed(&mut world, cell)), ("01".into(), "{own}form".into()));
+    }
+    assert_eq!(world.run_at(FIELD, "SET {own}form again"), "OK");
+    world.pass(PER_LINK);
+    for cell in CONVOY {
+        assert_eq!((sent(&mut world, cell, keys), listed(&mut world, cell)), ("11".into(), "".into()));
+    }
+}
+
+#[test]
+fn a_value_that_a_relay_lost_on_its_way_is_unsent_until_a_home_has_it_whole() {
+    let (mut world, keys) = (convoy(), "{own}form {own}note");
+    darken(&mut world, &CONVOY);
+    save_form(&mut world, "mule");
+    world.crash("mule");
+    world.crash("truck");
+    lose_payloads(&mut world, FIELD);
+    darken(&mut world, &[]);
+    darken(&mut world, &CONVOY);
+    world.start_meshed_apart("truck", &CORES);
+    world.start_meshed_apart("mule", &CORES);
+    for _ in 0..2 {
+        darken(&mut world, &CONVOY);
+        world.pass(3 * PER_LINK);
+        assert_eq!(world[FIELD].replica.lost_key_count(), 0);
+        for cell in CONVOY {
+            assert_eq!((sent(&mut world, cell, keys), listed(&mut world, cell)), ("01".into(), "{own}form".into()));
+        }
+        world.reboot(FIELD);
+    }
+    darken(&mut world, &CONVOY[1..]);
+    world.pass(3 * PER_LINK);
+    assert_eq!(world.run_at("a", "STRLEN {own}form"), "20000");
+    for cell in CONVOY {
+        assert_eq!((sent(&mut world, cell, keys), listed(&mut world, cell)), ("11".into(), "".into()));
+    }
+}
+
+#[test]
+fn a_depots_write_that_is_read_ahead_leaves_the_tick_whoever_else_writes_beside_it() {
+    for dark in [&[][..], &CONVOY[..1]] {
+        let (mut world, keys) = (convoy(), names("{own}", 20));
+        write_all(&mut world, FIELD, &keys);
+        darken(&mut world, &[]);
+        darken(&mut world, dark);
+        let ship = world.sim.index_of(&FIELD.into());
+        for (_, peer) in world.sim.links().filter(|(cell, _)| *cell == ship).collect_vec() {
+            world.sim.hold_back(peer, ship, &[SimLane::SyncBulk], world.sim.now + 3600 * SECOND);
+        }
+        assert_eq!(world.run_at("mule", "SET {own}other 1; WAIT 3 5000 CORE"), "OK; 3");
+        assert_eq!(world.run_at("a", &format!("MSET {} 2", keys.join(" 2 "))), "OK");
+        world.pass(10 * SECOND);
+        for key in &keys {
+            assert_eq!(world.run_at(FIELD, &format!("MESH READS STRICT; GET {key}; MESH SENT {key}")), "OK; 2; [1]");
+        }
+        world.cut(FIELD, &[&CORES[..], &CONVOY[1..]].concat());
+        world.reboot(FIELD);
+        world.pass(15 * SECOND);
+        assert_eq!((sent(&mut world, FIELD, &keys.join(" ")), listed(&mut world, FIELD)), ("1".repeat(20), "".into()));
+    }
+}
+
+#[test]
 fn one_member_of_a_large_key_makes_it_unsent() {
     let mut world = World::meshed(3);
     let members = names("m", 3000).join(" ");

@@ -9,7 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Span, Vector, probe};
+use cellmesh_crdt::{Blob, CellId, Knowledge, Now, Position, Span, Tier, Vector, probe};
 use cellmesh_map::{DiskId, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
@@ -114,6 +114,17 @@ impl<W: Work> Router<W> {
     pub fn shown(&self, span: &Span) -> Knowledge {
         let shown = Vec::from_iter(self.routes.over(span).map(|index| self.routes.list[index].shown()));
         Knowledge::joined(&shown).within(span)
+    }
+
+    pub fn shown_by_field_cells(&self, stretch: Stretch) -> Knowledge {
+        let is_in_field = |peer| peer != HERE && self.peers[peer].link.iter().any(|it| it.facts.tier == Tier::Field);
+        let routes = self.routes.over(&stretch.span()).map(|index| &self.routes.list[index]);
+        let shown = routes.filter(|it| it.server.is_some_and(is_in_field)).map(|it| it.floors.shown(stretch));
+        Knowledge::joined(&Vec::from_iter(shown))
+    }
+
+    pub fn writes_at(&self, position: Position, writes: &Vector) -> [Vector; 2] {
+        self.writes.at(position, writes)
     }
 
     pub fn owe_where_forwarded(&mut self, source: &CellId, shown: &Knowledge, now: Now) {
