@@ -531,6 +531,37 @@ fn homes_that_only_a_field_cell_joins_name_each_other_as_apart() {
     world.run_until(|world| world.known_writes("c1", KEY) == 1 && apart(world) == ["", "", ""]);
 }
 
+/// Seed 76008643 of release 0.8.0, in which a `STRICT` read at the ship lacked the new home's write.
+#[test]
+fn a_ship_syncs_with_a_new_home_that_its_own_does_not_know_to_be_active() {
+    // The name decides which home it prefers.
+    ["ship", "truck", "mule", "boat", "camp"].into_iter().for_each(exchange_beside_a_declined_map);
+}
+
+fn exchange_beside_a_declined_map(ship: &str) {
+    let mut world = World::new(3, 2, &[field(ship, &["{east}"])]);
+    world.settle();
+    let (own, homes, at) = (world.partners(ship, KEY)[0].to_owned(), world.homes(KEY), Position::of(KEY.as_bytes()));
+    let old = homes.iter().find(|home| **home != own).unwrap();
+    let new = ["c0", "c1", "c2"].into_iter().find(|core| homes.iter().all(|home| home != core)).unwrap();
+    let status_at = |world: &World, cell: &str| {
+        world.view(cell).map.as_ref().unwrap().range_at(at).member(&new.into()).map(|it| it.status)
+    };
+    cut(&mut world, &[(&own, new), (&own, old)]);
+    world.run_for(A_WHILE);
+    // The ship's home declines the later map, since that takes another slot from it.
+    let slot = world.map.slot_at(at).id;
+    let is_other = |it: &&Slot| it.id != slot && !it.homes.contains(&new.into());
+    let other = world.map.slots().find(is_other).unwrap().id;
+    world.propose(old, Change::Move { slot: other, from: own.as_str().into(), to: new.into() }).unwrap();
+    world.run_for(A_WHILE);
+    world.propose(old, Change::Move { slot, from: old.as_str().into(), to: new.into() }).unwrap();
+    world.run_until(|world| status_at(world, ship) == Some(Status::Active));
+    world.run_for(A_WHILE);
+    assert_eq!(status_at(&world, &own), None);
+    assert!(exchange(&mut world, &[&own, new, ship]) < Duration::from_secs(5));
+}
+
 #[test]
 fn neighbours_sync_exactly_while_no_home_joins_them() {
     let mut world = World::new(2, 2, &neighbors());
