@@ -269,7 +269,7 @@ impl<W: Work> LinkForwarder<W> {
                 order: request.order,
             });
         }
-        if request.is_steerable && request.job.is_write {
+        if request.pins {
             request.job.positions.iter().for_each(|position| *self.writes.entry(*position).or_default() += 1);
         }
         self.sent.insert(Sent::Request(request));
@@ -390,7 +390,7 @@ impl<W: Work> LinkForwarder<W> {
         if request.is_steerable {
             self.pace.add(now.saturating_sub(request.turn_at), now);
         }
-        for position in request.job.positions.iter().filter(|_| request.is_steerable && request.job.is_write) {
+        for position in request.job.positions.iter().filter(|_| request.pins) {
             match self.writes.entry(*position) {
                 Entry::Occupied(mut entry) if *entry.get() > 1 => *entry.get_mut() -= 1,
                 Entry::Occupied(entry) => _ = entry.remove(),

@@ -75,6 +75,8 @@ pub(super) struct Request<W> {
     /// Whether any home would have done, and whether the router looks after it if its answer is late.
     pub is_steerable: bool,
     pub is_watched: bool,
+    /// Whether it is a write that keeps the cell's other writes to its keys at its home.
+    pub pins: bool,
     /// Whether it is to go to its standby once this cell's own replica has sent it back.
     pub wants_standby: bool,
     /// Once it has left: its replica and stream, the lease of its message, and how much longer a write has.
@@ -279,10 +281,16 @@ impl<W: Work> Session<W> {
         let standby = request.wants_standby.then(|| routes.standby_for(&request.job, peers, now)).flatten();
         let reach = routes.reach_of(&request.job, &indexes);
         request.is_steerable = matches!(indexes[..], [index] if routes.list[index].may_steer(&request.job, peers, now));
+        request.pins = request.job.is_write && (request.is_steerable || routes.pins(&request.job, &indexes, peers));
         let way = match way {
             Way::Usual(server) if request.is_steerable => {
                 let leader = routes.led_tags.leader_of(&request.job.positions, now);
                 routes.list[indexes[0]].steer(&request, (server, leader, &self.sides), peers, now)
+            }
+            Way::Usual(peer) | Way::Detour(peer)
+                if request.pins && routes.awaits_pins(&request, (peer, &indexes), peers, now) =>
+            {
+                Way::Awaited(Failure::Behind)
             }
             way => routes.way_to_leader(
                 (&mut request, self.answered_at, self.wait_max(peers)),

@@ -3,7 +3,7 @@
 //! A request stays with its route's server, so that a calm cell uses few links, unless another home is clearly quicker. It is
 //! *pinned* to a home where its session has a request under way on its keys. A write is also pinned by any other write of the cell to
 //! its keys, so that two connections get different replies to `INCR` unless that home turns slow or quiet. One that enqueues an element follows its
-//! session's writes to the whole tag, since a pop must show those.
+//! session's writes to the whole tag, since a pop must show those. A write that cannot be steered pins too, and waits for other homes' pins to end.
 //!
 //! This runs under the router's one lock, and most of all in trouble. So a request weighs at most two homes, unless it has been late.
 //! A request that waits holds up all behind it in its session. So steering makes one wait only if that session has [rested](super::session::Session::may_stall).
@@ -21,7 +21,7 @@ use super::order::{Sides, names_its_keys};
 use super::peers::{Destinations, PeerIndex};
 use super::place::Place;
 use super::route::{Own, Route};
-use super::routes::Way;
+use super::routes::{Routes, Way};
 use super::session::Request;
 use super::standing::Standing;
 use crate::config::steering::{COPY_TIME, FACTOR, LATE, LED_LIFE, MARGIN, TICK};
@@ -55,17 +55,63 @@ impl LedTags {
     }
 }
 
-impl Route {
-    /// Whether any home would do for a job on this route alone. Tokens, stock and decisions each belong to one.
+impl Routes {
+    /// Whether a write that is not steered may share a key with one that is.
+    #[inline]
+    pub(super) fn pins<W: Work>(&self, job: &Job<W>, indexes: &[usize], peers: &Destinations<W>) -> bool {
+        indexes.iter().any(|index| self.list[*index].steers_any(peers))
+            && job.work.decided_at().is_none()
+            && names_its_keys(job)
+    }
+
+    /// Whether such a write waits to go to this home, since another has a write to its keys under way.
     ///
+    /// Steering then rests in those ranges, or a busy key would never be free.
+    pub(super) fn awaits_pins<W: Work>(
+        &mut self,
+        request: &Request<W>,
+        (peer, indexes): (PeerIndex, &[usize]),
+        peers: &Destinations<W>,
+        now: Duration,
+    ) -> bool {
+        let is_pinned = |route: &Route| {
+            let mut others = route.homes().map(|home| home.peer).filter(|other| *other != peer);
+            others.any(|other| is_writing(other, &request.job, peers) && route.keeps_pins(other, peers))
+        };
+        let is_awaited = request.may_wait
+            && now < request.made_at + peers.config.wait_max / 4
+            && indexes.iter().any(|index| is_pinned(&self.list[*index]));
+        for index in indexes.iter().filter(|_| is_awaited) {
+            probe!("session: a write that cannot be steered waits for one that was");
+            self.list[*index].unsteered_until = self.list[*index].unsteered_until.max(now + LATE);
+        }
+        is_awaited
+    }
+}
+
+#[inline]
+fn is_writing<W: Work>(peer: PeerIndex, job: &Job<W>, peers: &Destinations<W>) -> bool {
+    peers[peer].link.as_ref().is_some_and(|link| job.positions.iter().any(|at| link.is_writing_at(*at)))
+}
+
+impl Route {
     /// A range with many writers has no floors, only a base. With two homes in use, each would always lack what the other had just shown.
+    #[inline]
+    fn steers_any<W>(&self, peers: &Destinations<W>) -> bool {
+        !peers.is_field && self.own == Own::Nothing && !self.is_torn && self.holders.len() <= DOTS_MAX
+    }
+
+    /// A moment of silence frees no key. A slow home does, since it would always have a busy key's last write.
+    #[inline]
+    fn keeps_pins<W>(&self, peer: PeerIndex, peers: &Destinations<W>) -> bool {
+        self.may_ask(peer, peers) && peers.standing(peer) == Standing::Sound
+    }
+
+    /// Whether any home would do for a job on this route alone. Tokens, stock and decisions each belong to one.
     #[inline]
     pub(super) fn may_steer<W: Work>(&self, job: &Job<W>, peers: &Destinations<W>, now: Duration) -> bool {
         let work = &job.work;
-        !peers.is_field
-            && self.own == Own::Nothing
-            && !self.is_torn
-            && self.holders.len() <= DOTS_MAX
+        self.steers_any(peers)
             && now >= self.unsteered_until
             && job.goal == Goal::Run
             && names_its_keys(job)
@@ -84,9 +130,7 @@ impl Route {
         now: Duration,
     ) -> Way {
         let (job, way_to) = (&request.job, |peer| if peer == server { Way::Usual(peer) } else { Way::Steered(peer) });
-        let writes_there = |peer: &PeerIndex| {
-            peers[*peer].link.as_ref().is_some_and(|link| job.positions.iter().any(|at| link.is_writing_at(*at)))
-        };
+        let writes_there = |peer: &PeerIndex| is_writing(*peer, job, peers);
         let of_cell = || job.is_write.then(|| self.homes().map(|it| it.peer).find(writes_there)).flatten();
         let pin = job
             .positions
@@ -94,9 +138,7 @@ impl Route {
             .find_map(|at| sides.of(*at))
             .or_else(of_cell)
             .or_else(|| sides.of_causes(request).next()?);
-        // A moment of silence frees no key. A slow home does, since it would always have a busy key's last write.
-        let pin = pin
-            .filter(|peer| *peer == server || (self.may_ask(*peer, peers) && peers.standing(*peer) == Standing::Sound));
+        let pin = pin.filter(|peer| *peer == server || self.keeps_pins(*peer, peers));
         let is_prompt =
             |peer: &PeerIndex| peers[*peer].link.iter().any(|it| it.pace.expected(job.is_write, now) <= LATE);
         let leader = leader.filter(|it| !request.has_come_back && self.is_fit(*it, peers) && is_prompt(it));

@@ -98,6 +98,38 @@ fn two_connections_of_a_depot_never_get_the_same_reply_to_an_increment() {
 }
 
 #[test]
+fn nor_do_they_if_one_sends_what_cannot_be_steered() {
+    let (plain, forms) = ("INCR KEY", ["MESH ONCE TOKEN INCR KEY", "MULTI; INCR KEY; SET OTHER 1; EXEC"]);
+    let mut world = World::meshed(2);
+    let homes = world.homes("{t}");
+    let (depot, mut sent_count) = (core_besides(homes), 0);
+    // Some of these tags are led by their server, and some by the other home.
+    let tags =
+        (0..).map(|number| format!("{{t{number}}}")).filter(|tag| world.homes(tag) == homes).take(6).collect_vec();
+    for (tag, form) in tags.iter().cartesian_product(forms) {
+        let other = tags.iter().find(|it| world.slot_of(it) != world.slot_of(tag)).unwrap();
+        let (clients, key) = ([(); 2].map(|()| world.connect(depot)), format!("{tag}n{sent_count}"));
+        let mut numbers = Vec::new();
+        for lead in 0..6 {
+            world.run_at(depot, &format!("SET {tag}lock 1 NX PX 1"));
+            world.pass(LATE);
+            let order = if lead % 2 == 0 { [plain, form] } else { [form, plain] };
+            for (client, command) in clients.into_iter().zip(order) {
+                sent_count += 1;
+                let command = command.replace("TOKEN", &sent_count.to_string()).replace("OTHER", other);
+                world.send(client, &command.replace("KEY", &key));
+                (0..lead / 2).for_each(|_| world.step());
+            }
+            for (client, command) in clients.into_iter().zip(order) {
+                let replies = world.receive(client, command.split(';').count());
+                numbers.push(replies.replace(|it: char| !it.is_ascii_digit(), "").parse::<u32>().unwrap());
+            }
+        }
+        assert_eq!(numbers.into_iter().sorted().collect_vec(), Vec::from_iter(1..=12), "{form} on {tag}");
+    }
+}
+
+#[test]
 fn a_floor_that_is_folded_into_the_base_is_still_needed() {
     let (mut world, [depot, server, _]) = settle();
     let client = world.connect(depot);
