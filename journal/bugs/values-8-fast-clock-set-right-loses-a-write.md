@@ -1,6 +1,6 @@
 # A fast clock that is set right while the machine is off leaves the cell behind
 
-**Mended for a ship that runs on until it links. Found** by testing values. 0.3.0 has it too.
+**Mended for a ship whose machine runs on until it links. Found** by testing values. 0.3.0 has it too.
 
 **How it shows.** A ship's clock is 20 s fast while it is linked. The machine is off for 25 s, and starts in the dark with a right clock. The cell still
 takes 20 s off, so its `SET k v EX 18` has expired when it reaches the depot.
@@ -58,5 +58,11 @@ backlog has an `EXPIRE` that has run out and then its renewal. Forcing a sweep w
 
 **Cost.** While the time is guessed, a lock for each such write, and up to 16 MiB.
 
-**Still open.** The notes end with the process (`it_does_so_though_the_ship_restarts_before_it_links` is expected to fail), and at their bound of about 100,000 live keys. Saving them would mend a restart of the cell, at a second row for each such write.
-It would not mend another reboot, since the lag of the earlier guess is then never learned. A ship that goes only by courier or neighbours [cannot know it either](../what-merges-define.md).
+## A restart of the cell
+
+From protocol 9 on, each note is also saved while the time is a guess, with the machine's run and what that clock would have shown at its start. A later start in the same run takes them up, and any other deletes them.
+`clocks::it_does_so_though_the_ship_restarts_before_it_links` failed before. Saving alone did not mend it: the time is told before the range is served, so the notes were dropped as those of released keys.
+They now wait for that. The simulator also took that restart for a reboot, since it did not keep the machine's run. It costs a second row for each such write, between a reboot and the next link to the core.
+
+**Still open.** The notes end at their bound of about 100,000 live keys, and with another reboot, since the lag of the earlier guess is then never learned (`it_does_so_though_its_machine_restarts_again` is expected to fail).
+A ship that goes only by courier or neighbours [cannot know it either](../what-merges-define.md).

@@ -39,6 +39,8 @@ pub struct Cell {
     pub clock_error_ms: i64,
     /// Whether its machine runs on while the cell is down.
     pub keeps_running: bool,
+    /// Names its machine's present run.
+    boot_id: u128,
     /// Whether it may break the protocol, which then ends its link and not the run.
     pub is_stolen: bool,
     /// None while it is down.
@@ -153,6 +155,7 @@ impl Cell {
             place: 0,
             clock_error_ms: 0,
             keeps_running: true,
+            boot_id: 0,
             is_stolen: false,
             process: None,
             on_disk: OnDisk::default(),
@@ -238,7 +241,8 @@ impl World {
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));
         let (proof, entropy) = (cell.proof.clone(), self.random.random::<u64>());
-        let boot = Boot { id: if cell.keeps_running { 0 } else { entropy.into() }, age: self.now };
+        cell.boot_id = if cell.keeps_running { cell.boot_id } else { entropy.into() };
+        let boot = Boot { id: cell.boot_id, age: self.now };
         let identity = Identity { spec: cell.spec.clone(), seeds, proof, place: cell.place, boot, entropy };
         let open = |config| Mesh::open(config, identity, replica.clone(), cell.now(self.now));
         let mesh = self.limits.mesh.clone().map(open).transpose();

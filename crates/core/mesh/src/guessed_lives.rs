@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Now, probe};
+use cellmesh_crdt::{Now, Position, probe};
+use cellmesh_map::Status;
 use cellmesh_replica::{Access, Counted, Lsn, Refusal};
 use cellmesh_types::postpone_deadline;
 
@@ -81,6 +82,12 @@ fn is_behind(now: Now, agreed: Origin) -> bool {
     guess < agreed && !is_near(guess, agreed)
 }
 
+/// Whether the cell has yet to serve a key that it holds, as after a restart.
+fn is_loading(key: &[u8], local: &Local) -> bool {
+    let own = local.map().and_then(|map| map.range_at(Position::of(key)).member(local.name()));
+    own.is_some_and(|own| own.status == Status::Active)
+}
+
 /// Returns whether no note is left.
 fn lengthen_some(agreed: Origin, last_write: &mut Lsn, local: &mut Local) -> bool {
     let (replica, uptime) = (local.replica.clone(), local.now.uptime);
@@ -100,11 +107,15 @@ fn lengthen_some(agreed: Origin, last_write: &mut Lsn, local: &mut Local) -> boo
                     local.wake_by(uptime + DISK_PAUSE);
                     return false;
                 }
+                Err(Refusal::NotServed) if is_loading(&key, local) => {
+                    local.wake_by(uptime + local.config.retry_pause / 4);
+                    return false;
+                }
                 // A key that was released or damaged has no life to lengthen, and a failed disk takes no write.
                 Err(_) => {}
             }
         }
-        replica.durations.forget(&key, counted);
+        replica.forget_duration(&key, counted);
     }
     local.wake_by(uptime);
     false

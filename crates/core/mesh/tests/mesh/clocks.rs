@@ -136,13 +136,26 @@ fn a_key_lasts_its_time_though_a_dark_ships_fast_clock_was_set_right() {
     assert_eq!([run(&mut world, "c0", "EXISTS k"), run(&mut world, "ship", "EXISTS k")], ["0"; 2]);
 }
 
-/// A known bug: see `journal/bugs/values-8-fast-clock-set-right-loses-a-write.md`.
 #[test]
-#[should_panic(expected = "it has expired early")]
 fn it_does_so_though_the_ship_restarts_before_it_links() {
     let mut world = with_a_clock_set_right();
     assert_eq!(run(&mut world, "ship", "SET k v EX 18"), "OK");
     world.cell("ship").keeps_running = true;
+    world.restart("ship");
+    world.dark.clear();
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(run(&mut world, "c0", "GET k"), "v", "it has expired early");
+    world.run_for(Duration::from_secs(4));
+    assert_eq!(run(&mut world, "c0", "EXISTS k"), "0");
+    assert_eq!(world.cell("ship").replica.notes(b"replica/duration/", b"", 1).unwrap(), []);
+}
+
+/// A known bug: see `journal/bugs/values-8-fast-clock-set-right-loses-a-write.md`.
+#[test]
+#[should_panic(expected = "it has expired early")]
+fn it_does_so_though_its_machine_restarts_again() {
+    let mut world = with_a_clock_set_right();
+    assert_eq!(run(&mut world, "ship", "SET k v EX 18"), "OK");
     world.restart("ship");
     world.dark.clear();
     world.run_for(Duration::from_secs(15));
