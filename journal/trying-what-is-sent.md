@@ -16,6 +16,8 @@ Three runs had 10,678 writes and 415,872 answers, of which 173,844 were a 1 that
 The faults were cuts, thin lines, kills, splits, moves, restores and couriers both ways.
 
 One walk in the first run missed four neighbours' keys that were 0 before and after it. That checker did not look whether they had been written again in between, and so been 1 for a moment. With that look it has not come back. It is not explained for certain.
+A later reading found no way for a walk to miss a key that stays unsent. But a fetched key could then go from 0 to 1 and back with no write ([merging-3](bugs/open-merging-3-a-depots-write-takes-ticks-away.md)), which would look the same.
+After that fix `convoy_stress.py` had 146 walks beside 86,000 writes, and none missed a key.
 
 ## What was mended
 

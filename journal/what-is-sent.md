@@ -55,4 +55,4 @@ A cell with no link to a home asks its linked neighbours. Each knows of the one 
 
 ## What is not as worded
 
-See [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md). [A second look](trying-what-is-sent.md) mended the rest, and has the costs.
+See [sent-1](bugs/sent-1-a-neighbours-removals-have-no-names.md). A dot was no proof [where a cell forwards](bugs/open-merging-2-a-restored-truck-ticks-early.md), or [after damage](bugs/open-reports-12-a-lost-value-gets-its-tick.md). [A second look](trying-what-is-sent.md) mended the rest, and has the costs.

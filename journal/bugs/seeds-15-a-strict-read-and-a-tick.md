@@ -20,7 +20,11 @@ It was more than a stale read: the ship got none of the new home's writes for as
 
 ## The tick, seed 76002059
 
-`MESH SENT` at a field cell went from 1 back to 0, with no new write. It is not [merging-3](open-merging-3-a-depots-write-takes-ticks-away.md), since nothing was fetched.
+**Mended.** `MESH SENT` at a field cell went from 1 back to 0, with no new write. It is not [merging-3](open-merging-3-a-depots-write-takes-ticks-away.md), since nothing was fetched.
 
 **Cause.** The cell was being filled by a home and a neighbour at once. The neighbour's frame had removals without names, by writes that no home had. That is [sent-1](sent-1-a-neighbours-removals-have-no-names.md).
 The frame lay around just that key, so its removals were listed under the key's name, and the oracle's excuse for nameless removals did not apply.
+
+**Fix.** That of sent-1: the frame carries the names. They also clear what a frame of one key has listed.
+
+**Test.** `sent::nor_is_it_if_that_neighbour_has_an_unsent_write_and_leaves_out_the_names_of_old_removals`, in `sessions`, fails on `e39f4238`. Its frames span the range. None of the written cases has a frame of just one key.

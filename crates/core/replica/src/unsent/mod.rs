@@ -133,7 +133,7 @@ impl Replica {
             walked.add_to(&mut page, &self.stored_snapshot(&span)?, *positions.start(), &homed)?;
             *self.unsent.walked.lock() = walked;
             self.with_unsent_removals(|removals| {
-                _ = removals.keys_from(*positions.start(), &homed).try_for_each(|(at, key)| page.add(*at, key));
+                _ = removals.keys_within(positions.clone(), &homed).try_for_each(|(at, key)| page.add(*at, key));
             });
         }
         self.add_doubted(&mut page, *positions.start(), &homed)?;

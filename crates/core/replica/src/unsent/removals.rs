@@ -11,9 +11,9 @@ use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Packed, Position, RING, Remova
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Homed;
+use super::{Homed, RemovalNames};
 use crate::journal::EpochRemovals;
-use crate::{Lsn, Note, Refusal, Replica};
+use crate::{Lsn, Note, Positions, Refusal, Replica};
 
 /// The note with the [`Head`]. The pages' names go on with their numbers.
 const HEAD: &[u8] = b"unsent/removals";
@@ -41,6 +41,8 @@ pub(crate) struct UnsentRemovals {
     forgotten: Knowledge,
     /// The writes whose removals a neighbour has [named](super::naming) since.
     named: Knowledge,
+    /// The names that have come with frames, which may be merging.
+    expected: Vec<Arc<RemovalNames>>,
     /// How many of this epoch's removals it has taken.
     taken_count: usize,
     /// What was homed when it was last pruned.
@@ -88,8 +90,9 @@ impl UnsentRemovals {
         self.forgotten.within(span)
     }
 
-    pub fn keys_from(&self, first: Position, homed: &Homed) -> impl Iterator<Item = &Name> {
-        let listed = self.keys.range((first, Blob::default())..);
+    pub fn keys_within(&self, positions: Positions, homed: &Homed) -> impl Iterator<Item = &Name> {
+        let listed = self.keys.range((*positions.start(), Blob::default())..);
+        let listed = listed.take_while(move |((position, _), _)| positions.contains(position));
         listed.filter(|(name, dots)| homed.lacks_any(name, dots)).map(|(name, _)| name)
     }
 
@@ -101,7 +104,27 @@ impl UnsentRemovals {
     pub fn name(&mut self, writes: &Knowledge, names: Vec<(Name, Dot)>, replica: &Replica) {
         self.forgotten = self.forgotten.beyond(writes);
         self.named.join(writes);
+        // The nameless removals of a frame of just one key are listed under that key.
+        for (span, writes) in writes.iter() {
+            if let Border::At { position, key, .. } = &span.start
+                && *span == Border::around_key(*position, key)
+                && let Some(dots) = self.keys.get_mut(&(*position, key.clone()))
+            {
+                dots.retain(|dot| !writes.has(*dot));
+            }
+        }
         self.add(names, &Knowledge::default(), replica);
+    }
+
+    pub fn expect(&mut self, names: Arc<RemovalNames>) {
+        self.expected.push(names);
+    }
+
+    /// The names to look at now. A link lets go of some after their frame's merge, and this is then the last look.
+    fn take_expected(&mut self) -> Vec<Arc<RemovalNames>> {
+        let all = std::mem::take(&mut self.expected);
+        self.expected = all.iter().filter(|names| Arc::strong_count(names) > 1).cloned().collect();
+        all
     }
 
     /// Takes those of the removals that are unsent. Past the budget it keeps only their dots.
@@ -150,6 +173,7 @@ impl UnsentRemovals {
         self.prune(&replica.homed_now(), replica);
         let (names, forgotten) = removals.since(std::mem::take(&mut self.taken_count));
         self.add(names, forgotten, replica);
+        self.take_expected().iter().for_each(|names| names.give_to(self, &names.writes, replica));
         let (mut page, earlier_count) = (std::mem::take(&mut self.unsaved), self.page_count);
         if self.saved_count + page.len() > 2 * self.keys.len() || self.page_count == PAGES_MAX {
             (page, self.page_count, self.saved_count) = (self.keys.clone(), 0, 0);
@@ -171,7 +195,7 @@ impl Replica {
     pub(super) fn with_unsent_removals<R>(&self, look: impl FnOnce(&mut UnsentRemovals) -> R) -> R {
         let mut list = self.unsent.removals.lock();
         let list = list.as_mut().expect("only a cell that follows what is unsent asks about it");
-        let epoch = self.removals.lock();
+        let (expected, epoch) = (list.take_expected(), self.removals.lock());
         let (names, forgotten) = epoch.since(list.taken_count);
         let (names, forgotten) = (Vec::from_iter(names), forgotten.clone());
         list.taken_count = epoch.count();
@@ -179,6 +203,7 @@ impl Replica {
         if !names.is_empty() || !forgotten.is_empty() {
             list.add(names, &forgotten, self);
         }
+        expected.iter().for_each(|names| names.give_to(list, &names.writes, self));
         look(list)
     }
 

@@ -347,6 +347,35 @@ fn a_sent_key_is_not_unsent_when_its_range_is_held_again_and_a_neighbour_brings_
     assert_eq!(sent(&mut world, FIELD, "{own}sent"), "1");
 }
 
+/// Seed 76002059 of release 0.8.0. A new replica is not told the names of many past removals.
+#[test]
+fn nor_is_it_if_that_neighbour_has_an_unsent_write_and_leaves_out_the_names_of_old_removals() {
+    let (mut world, near) = (convoy(), "{own}".parse::<cellmesh_map::Stretch>().unwrap());
+    world.run_at(FIELD, "SET {own}sent 1");
+    for change in [write_all, delete_all] {
+        change(&mut world, "truck", &names("{own}gone", 200));
+        world.pass(PER_LINK);
+    }
+    assert_eq!(sent(&mut world, FIELD, "{own}sent"), "1");
+    world.command(Change::Release(FIELD.into(), near));
+    world.pass(15 * SECOND);
+    darken(&mut world, &[FIELD, "mule"]);
+    let truck = world.sim.index_of(&"truck".into());
+    for (_, peer) in world.sim.links().filter(|(cell, _)| *cell == truck).collect_vec() {
+        if world.sim.cells[peer].is_core() {
+            world.sim.hold_back(truck, peer, &[SimLane::SyncBulk], world.sim.now + 3600 * SECOND);
+        }
+    }
+    assert_eq!(world.run_at("truck", "SET {own}unsent 1"), "OK");
+    world.pass(PER_LINK);
+    world.command(Change::Hold(FIELD.into(), near));
+    for _ in 0..150 {
+        world.pass(SECOND / 10);
+        assert_ne!(sent(&mut world, FIELD, "{own}sent"), "0");
+    }
+    assert_eq!(sent(&mut world, FIELD, "{own}unsent"), "0");
+}
+
 #[test]
 fn a_restored_ship_says_what_its_backup_had_heard_until_it_links() {
     let (mut world, keys) = (World::meshed(3), "{own}early {own}late {own}never");
@@ -558,13 +587,21 @@ fn before_many_removals() -> World {
     world
 }
 
-/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
 #[test]
-#[should_panic(expected = "a tick has gone")]
 fn the_other_keys_keep_their_ticks_while_such_removals_arrive() {
-    let mut world = before_many_removals();
-    await_merge(&mut world, "truck", "SCARD {own}set", "1");
-    assert_eq!(sent(&mut world, "truck", &names("{own}", 20).join(" ")), "1".repeat(20), "a tick has gone");
+    let (mut world, others) = (before_many_removals(), names("{own}", 20).join(" ") + " {own}kept");
+    let (mule, end) = (world.sim.index_of(&"mule".into()), world.sim.now + 60 * SECOND);
+    while world.sim.read(mule, "SCARD {own}set").as_deref() != Some("1") {
+        assert!(world.sim.now < end);
+        for cell in &CONVOY[1..] {
+            assert_eq!(sent(&mut world, cell, &others), "1".repeat(21), "a tick has gone at {cell}");
+        }
+    }
+    world.cut("truck", &[&CORES[..], &[FIELD, "mule"]].concat());
+    world.pass(PER_LINK);
+    world.reboot("truck");
+    world.pass(15 * SECOND);
+    assert_eq!(sent(&mut world, "truck", &format!("{others} {{own}}set {{own}}gone000007")), "1".repeat(21) + "00");
 }
 
 #[test]

@@ -115,14 +115,12 @@ impl Load {
         self.parcels.push(parcel);
     }
 
-    /// Takes no more frames, and gives each the closings that go with its knowledge.
-    pub fn finish(&mut self, replica: &Replica) {
+    /// Takes no more frames, and gives each what goes with its knowledge.
+    pub fn finish(&mut self, config: &Config, replica: &Replica) {
         let shared = || self.shared.iter().flat_map(|batch| &batch.frames);
         self.parcels.splice(..0, shared().map(|frame| frame.bare().into()));
         self.sent.splice(..0, shared().map(SentFrame::of));
-        for Parcel { frame, closings, .. } in &mut self.parcels {
-            *closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
-        }
+        self.parcels.iter_mut().for_each(|parcel| parcel.finish(config, replica));
     }
 
     /// Gives the first frame the vouchers of them all.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use cellmesh_crdt::protocol::V9;
 use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
-use cellmesh_replica::{Claim, Voucher};
+use cellmesh_replica::{Claim, RemovalNames, Replica, Voucher};
 
 use super::Malformed;
 use super::column::{Column, Cursor};
@@ -13,10 +14,12 @@ use super::parts::Summary;
 use super::removals;
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
 use super::vouchers::VoucherCodec;
+use crate::Config;
 
 const SWEPT: u8 = 1;
 const HAS_REMOVALS: u8 = 2;
 const HAS_VOUCHERS: u8 = 4;
+const HAS_NAMES: u8 = 8;
 
 /// A frame on the wire. A chunk that cannot name its removals comes with a summary of what it leaves out, from which
 /// the receiver finds them before it merges.
@@ -28,9 +31,20 @@ pub(crate) struct Parcel {
     pub closings: Vec<(Span, Closing)>,
     /// For this frame and later ones. A batch has all of its own with its first frame.
     pub vouchers: Vec<Voucher>,
+    /// From protocol 9 on, between neighbours: the keys that its nameless removals are from, unless a home has those.
+    pub names: Option<Box<RemovalNames>>,
 }
 
 impl Parcel {
+    /// Adds what goes with the frame's knowledge.
+    pub fn finish(&mut self, config: &Config, replica: &Replica) {
+        let Frame { span, base, upto, .. } = &self.frame;
+        self.closings = replica.closings_between(span, base, upto);
+        if config.is_from_field && !config.is_to_holder && replica.allows(V9) {
+            self.names = replica.name_removals_of(&self.frame).map(Box::new);
+        }
+    }
+
     pub fn claim(&self) -> Claim<'_> {
         Claim::from(&self.frame)
     }
@@ -38,7 +52,7 @@ impl Parcel {
 
 impl From<Frame> for Parcel {
     fn from(frame: Frame) -> Self {
-        Self { frame, summary: None, closings: Vec::new(), vouchers: Vec::new() }
+        Self { frame, summary: None, closings: Vec::new(), vouchers: Vec::new(), names: None }
     }
 }
 
@@ -94,7 +108,7 @@ impl FrameCodec {
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
         let mut headers = Column::default();
         headers.count(parcels.len());
-        for Parcel { frame, summary, closings, vouchers } in parcels {
+        for Parcel { frame, summary, closings, vouchers, names } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
             let (last_here, first_here) = (self.uptos.at(&frame.span.start), self.first_known.0.at(&frame.span.start));
             // Where this end has heard nothing, word may be on its way. Of two equal references the later is not chosen.
@@ -103,12 +117,14 @@ impl FrameCodec {
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
             let flags = u8::from(frame.swept) * SWEPT
                 + u8::from(!frame.removals.is_empty()) * HAS_REMOVALS
-                + u8::from(!vouchers.is_empty()) * HAS_VOUCHERS;
+                + u8::from(!vouchers.is_empty()) * HAS_VOUCHERS
+                + u8::from(names.is_some()) * HAS_NAMES;
             headers.put(&(flags, summary, closings.len()));
             for (span, Closing { round, dot, known }) in closings {
                 headers.put(&(span, round, dot));
                 put_vector(known, &[&frame.upto], &mut self.actors, &mut headers);
             }
+            names.iter().for_each(|names| headers.put(names));
             self.remember(frame);
         }
         for Parcel { vouchers, .. } in parcels.iter().filter(|parcel| !parcel.vouchers.is_empty()) {
@@ -143,9 +159,11 @@ impl FrameCodec {
                 meter.charge(size_of::<(Span, Closing)>())?;
                 closings.push((span, Closing { round, dot, known }));
             }
+            let names: Option<Box<RemovalNames>> = (flags & HAS_NAMES != 0).then(|| input.get()).transpose()?;
+            meter.charge(names.as_ref().map_or(0, |names| names.memory_bytes()))?;
             let frame = Frame { swept: flags & SWEPT != 0, ..Frame::rise(span, base, upto) };
             self.remember(&frame);
-            parcels.push(Parcel { frame, summary, closings, vouchers: Vec::new() });
+            parcels.push(Parcel { frame, summary, closings, vouchers: Vec::new(), names });
         }
         for index in with_vouchers {
             parcels[index].vouchers =

@@ -281,7 +281,7 @@ fn the_wire_agrees_with_its_saved_samples() {
     let batches = EFFORTS.map(|effort| Packer::default().pack(&parcels(), &FirstKnown::default(), effort).into());
     let with_listings = pack_with_listings(parcels(), &[2, 3]).into();
     let read = |bytes: &[u8]| {
-        let meaning = |Parcel { frame, summary, closings, vouchers }: Parcel| {
+        let meaning = |Parcel { frame, summary, closings, vouchers, names: _ }: Parcel| {
             let Frame { span, base, upto, swept, keys, removals } = frame;
             (span, base, upto, swept, keys, removals, summary, closings, vouchers)
         };
