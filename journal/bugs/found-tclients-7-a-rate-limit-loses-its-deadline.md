@@ -35,7 +35,7 @@ That `EXPIRE` did not wait, since the counter had a deadline, and the claim left
 
 **Cost.** One round trip for a counter's first deadline, shared by a pipeline, and a second look at the key for each `EXPIRE` at a depot. The question needs protocol 8.
 
-**Left.** It covers strings that only increments have made, and not `HINCRBY` or `ZINCRBY`, nor a deadline that `GETEX` or a script sets. A script's increments all run at the leader.
+**Left.** [merging-1](open-merging-1-rate-limits-keep-no-deadline.md) added moves, restarts, `HINCRBY`, `ZINCRBY` and `GETEX`. It does not cover a deadline that a script sets. A script's increments all run at the leader.
 A deadline that is renewed later is an ordinary `EXPIRE`, and a write that crosses it outlives it.
 
 **Tests.** `sessions/rate_limits.rs`. `a_counter_keeps_the_deadline_that_its_first_writer_gave_it` fails without the fix.

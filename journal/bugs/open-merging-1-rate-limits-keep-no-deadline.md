@@ -1,6 +1,6 @@
 # open-merging-1: a move or a clean restart leaves rate limits with no deadline
 
-**Open, and no fix has been tried.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/merging`.
+**Mended.** Found by a model tester, on 0.8.0, whose report follows. Its lines are those of `e39f4238`. Its scripts are in `tests/finds/merging`.
 
 **Breaks** P158: `INCR`, then `EXPIRE` if it gave 1, works at linked depots. Its exceptions are the increments of a silent home and of a holding ship, and neither is needed here.
 This is tclients-7 again, for plain string counters, which count as fixed.
@@ -25,3 +25,22 @@ The bad moments are a move, the first 0.1 s after the stop, and the first second
 - **c.** Only active homes are asked (`stragglers.rs:76`), while a joining one may serve already. In 7 of that run of moves' other 8, the second `INCR` went to the new home. Cause b fits those too.
 
 **Scripts.** `a_move_leaves_rate_limits_with_no_deadline.py`, `a_clean_restart_leaves_rate_limits_with_no_deadline.py`.
+
+**Fix.** All three causes were real. What may be claimed is now fixed by the other homes' answers, and no longer by when the claim is made. Each names its last increments of that key, and an answer counts only if it comes before the reply.
+So a claim is safe at any home and at any later time.
+
+- **a.** A setter that has stopped serving the key has a staying home make the claim. That waits for protocol 9.
+- **b.** A goal no longer ends either wait. It has the key fetched. Only a home that lacks the whole counter answers at once, since it would count 1 itself. Named increments are claimed for 10 s after the reply too.
+- **c.** Joining and leaving homes are asked too.
+
+A hash or sorted set is a counter too if only increments have made one of its first 32 members, and `GETEX` waits as `EXPIRE` does.
+
+| not chosen | why |
+| --- | --- |
+| The home that counted always claims | It may be the one that leaves. |
+| A leaver serves until its waits are over | Each move would wait for a clock, and steady traffic would hold it for good. |
+| Search all of a hash for counters | Each `EXPIRE` of a large hash would read it all. |
+
+**Tests.** In `rate_limits::`, `a_counter_keeps_its_deadline_at_each_moment_of_a_move`, `…_while_no_frame_crosses_between_its_homes` and `so_does_a_field_or_a_score_…` fail on 0.8.0. The scripts left 0 of 4,001 and 0 of 6,921 counters.
+
+**Cost.** Each `EXPIRE` of a hash or sorted set at a home looks at up to 32 members. An asked home opens the key, and behind a backlog the race costs a fetch each way. In turn the setter no longer waits for a home's writes to other keys.

@@ -70,7 +70,7 @@ pub(crate) enum Work {
     Has(Vector, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Position>),
     /// From protocol 8 on: writes of the asking cell that it is about to show to cluster clients, though no other home has them: a `()`.
     Notice(Box<Knowledge>),
-    /// From protocol 8 on: what it has written at each of these counters, once it has that write of its deadline: a `Vec<Vector>`.
+    /// From protocol 8 on: its last increments of each of these counters, once it has that write of its deadline: a `Vec<Vector>`.
     Stragglers(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
     /// From protocol 8 on: what has become of these [claims](crate::work::Claim) of its clients: a `Vec<Fate>`.
     Fates(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Ticket>),
@@ -82,6 +82,8 @@ pub(crate) enum Work {
     Carbon(Blob),
     /// From protocol 9 on: has it send the asking home these keys of its decision by express, up to that write: a `()`.
     SendResult(Dot, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
+    /// From protocol 9 on: to put the increments among these writes under this counter's deadline, once it has them all: a `()`.
+    ClaimStragglers(Box<(Blob, Vector)>),
     /// From protocol 9 on: whether its cluster clients have deleted these keys without seeing these writes: a `Vec<Deletions>`.
     Deletions(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
 }

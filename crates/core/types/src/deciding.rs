@@ -48,6 +48,7 @@ const PLAIN_WITHOUT_CONDITION: &[(&str, Condition)] = &[
     ("pexpire", Condition::OnDeadline),
     ("expireat", Condition::OnDeadline),
     ("pexpireat", Condition::OnDeadline),
+    ("getex", Condition::ReadWithDeadline),
     ("increx", Condition::Bound),
     ("json.set", Condition::OnDocument),
     ("json.mset", Condition::Filter),
@@ -62,7 +63,6 @@ const PLAIN_WITHOUT_CONDITION: &[(&str, Condition)] = &[
 
 /// Those that read, and then write what a client could have written plainly.
 const READING: &[&str] = &[
-    "getex",
     "copy",
     "sunionstore",
     "sinterstore",
@@ -97,6 +97,8 @@ pub(crate) enum Condition {
     AfterValues,
     BeforeMembers,
     OnDeadline,
+    /// Always, since it gives the value.
+    ReadWithDeadline,
     Bound,
     /// After the value, or as a [`Self::Filter`].
     OnDocument,
@@ -141,10 +143,10 @@ impl Command {
         }
     }
 
-    /// Whether it is `EXPIRE` or its like.
+    /// Whether it is `EXPIRE` or its like, or `GETEX`.
     #[inline]
     pub fn sets_deadline(&self) -> bool {
-        matches!(self.depends, Depends::By(Condition::OnDeadline))
+        matches!(self.depends, Depends::By(Condition::OnDeadline | Condition::ReadWithDeadline))
     }
 
     /// Whether it counts a collection's members. A transaction that also writes may be finding out whether it is the last.
@@ -182,6 +184,7 @@ impl Command {
                 let options = from(2).split(|word| !word.iter().all(u8::is_ascii_alphabetic)).next();
                 (options.is_some_and(has_condition), Dependence::Decides)
             }
+            Condition::ReadWithDeadline => (true, Dependence::Reads),
             Condition::OnDeadline => (has_condition(from(3)), Dependence::Reads),
             Condition::Bound => (has_any(from(2), &[b"lbound", b"ubound", b"enx"]), Dependence::Reads),
             Condition::OnDocument if has_condition(from(4)) => (true, Dependence::Decides),

@@ -53,7 +53,7 @@ pub use copy::KeyCopy;
 pub use erasure::{ERASURE_UNIT, pledge_some, sweep_some};
 pub use events::events;
 pub use expiry::{
-    EXPIRY_UNIT, LONG_BEFORE, claim_stragglers, deadline_ms, delete_expired, delete_some_expired,
+    EXPIRY_UNIT, LONG_BEFORE, claim_stragglers, counted_increments, deadline_ms, delete_expired, delete_some_expired,
     is_before_first_deadline, is_ended_by_this_write, key_rests_on, passed_deadlines, rests_on,
 };
 pub use fields::{Fields, Found, Prospect, TooBroad, with_units};

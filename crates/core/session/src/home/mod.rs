@@ -564,6 +564,7 @@ impl Home {
             | Work::Express(_)
             | Work::Notice(_)
             | Work::Stragglers(_)
+            | Work::ClaimStragglers(_)
             | Work::Fates(_)) => {
                 let ran = executor.run(work, (caller, &mut |_| Ok(())), protocol, now)?;
                 self.lease_answer_count += 1;
@@ -672,6 +673,7 @@ fn is_among_leaders(work: &Work) -> bool {
             | Work::Notice(_)
             | Work::Carbon(_)
             | Work::Stragglers(_)
+            | Work::ClaimStragglers(_)
             | Work::Fates(_)
             | Work::Takes(_)
             | Work::Deletions(_)

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cellmesh_map::Change;
+use cellmesh_sim::SimLane;
 use itertools::iproduct;
 
 use crate::world::{CORES, FIELD, STEP, World, core_besides};
@@ -62,6 +64,98 @@ fn a_counter_keeps_the_deadline_that_its_first_writer_gave_it() {
         for (cell, key) in iproduct!(CORES, &keys) {
             assert_eq!(world.run_at(cell, &format!("GET {key}")), "nil", "{key} has no deadline at {cell}");
         }
+    }
+}
+
+/// Each way to count, with each way to set a deadline after it.
+const LIMITS: [(&str, &str); 6] = [
+    ("INCR KEY", "EXPIRE KEY 20"),
+    ("INCR KEY", "GETEX KEY EX 20"),
+    ("INCRBYFLOAT KEY 1", "MESH ONCE KEY getex KEY PX 20000"),
+    ("HINCRBY KEY hits 1", "EXPIRE KEY 20"),
+    ("HINCRBYFLOAT KEY hits 1", "MULTI; HSET KEY plan free; PEXPIRE KEY 20000; EXEC"),
+    ("ZINCRBY KEY 1 hits", "EXPIRE KEY 20 NX"),
+];
+
+/// One cell counts 1. All count again as it sets the deadline, and once more when that is answered.
+fn race(world: &mut World, first: &str, key: &str, (count, end): (&str, &str), meanwhile: impl FnOnce(&mut World)) {
+    let (count, end) = (count.replace("KEY", key), end.replace("KEY", key));
+    assert_eq!(world.run_at(first, &count), "1");
+    world.pass(SECOND / 2);
+    let (setter, others) = (world.connect(first), CORES.map(|cell| world.connect(cell)));
+    meanwhile(world);
+    world.send(setter, &end);
+    others.iter().for_each(|client| world.send(*client, &count));
+    assert!(!world.receive(setter, end.split(';').count()).contains('-'));
+    others.iter().for_each(|client| world.send(*client, &count));
+    others.iter().for_each(|client| assert!(!world.receive(*client, 2).contains('-')));
+}
+
+#[track_caller]
+fn assert_all_end(world: &mut World, mut keys: Vec<String>) {
+    world.pass(SECOND * 22);
+    keys.retain(|key| CORES.map(|cell| world.run_at(cell, &format!("EXISTS {key}"))) != ["0"; 3]);
+    assert_eq!(keys, [""; 0], "these have no deadline");
+}
+
+#[test]
+fn so_does_a_field_or_a_score_and_a_deadline_that_getex_sets() {
+    let (mut world, mut keys) = (World::meshed(3), Vec::new());
+    for (first, limit) in iproduct!(CORES, LIMITS) {
+        keys.push(format!("hits{}", keys.len()));
+        race(&mut world, first, &keys[keys.len() - 1], limit, |_| ());
+    }
+    assert_all_end(&mut world, keys);
+}
+
+#[test]
+fn a_counter_keeps_its_deadline_at_each_moment_of_a_move() {
+    let (mut world, mut keys) = (World::meshed(2), Vec::new());
+    iproduct!(CORES, CORES).filter(|(one, other)| one != other).for_each(|(one, other)| world.delay(one, other, STEP));
+    for (lead, role) in iproduct!(0..24, 0..3) {
+        let (slot, homes) = (world.slot_of("{far}"), world.homes("{far}"));
+        let (from, to) = (homes[lead % 2], core_besides(homes));
+        keys.push(format!("{{far}}hits{}", keys.len()));
+        race(&mut world, [homes[0], homes[1], to][role], &keys[keys.len() - 1], LIMITS[0], |world| {
+            world.command(Change::Move { slot, from: from.into(), to: to.into() });
+            world.pass(STEP * lead as u32);
+        });
+        world.pass(SECOND * 3);
+    }
+    assert_all_end(&mut world, keys);
+}
+
+#[test]
+fn a_counter_keeps_its_deadline_while_no_frame_crosses_between_its_homes() {
+    let (mut world, key) = (World::meshed(2), "{far}hits");
+    let homes = world.homes(key);
+    let [first, second] = homes.map(|home| world.sim.index_of(&home.into()));
+    race(&mut world, homes[0], key, LIMITS[0], |world| {
+        let until = world.sim.now + SECOND * 15;
+        for (home, from, to) in [(homes[0], first, second), (homes[1], second, first)] {
+            world.sim.hold_back(from, to, &[SimLane::SyncBulk], until);
+            world.run_at(home, &format!("SET {{far}}{home} 1"));
+        }
+        world.pass(SECOND * 5);
+    });
+    assert_all_end(&mut world, vec![key.into()]);
+}
+
+#[test]
+fn a_life_that_is_shorter_than_the_wait_ends_too_but_one_in_the_past_is_a_deletion() {
+    for (life, left) in [("1", "nil"), ("0", "1")] {
+        let mut world = World::meshed(2);
+        let [first, second] = world.homes("{far}");
+        assert_eq!(world.run_at(first, "INCR {far}hits"), "1");
+        world.pass(SECOND);
+        world.delay(first, second, SECOND / 10);
+        world.delay(second, first, SECOND / 10);
+        let other = world.connect(second);
+        world.send(other, "INCR {far}hits");
+        assert_eq!(world.run_at(first, &format!("PEXPIRE {{far}}hits {life}")), "1");
+        assert_eq!(world.receive(other, 1), "2");
+        world.pass(SECOND * 2);
+        assert_eq!(CORES.map(|cell| world.run_at(cell, "GET {far}hits")), [left; 3]);
     }
 }
 

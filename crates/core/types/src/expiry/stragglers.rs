@@ -1,27 +1,61 @@
 //! A *straggler* is an increment that has crossed a counter's first deadline on its way between two homes.
 //!
-//! By the rules of merging it would outlive that deadline, and a rate limit would never start afresh. So a setter that has it
+//! By the rules of merging it would outlive that deadline, and a rate limit would never start afresh. So a setter that hears of it
 //! before it replies claims it, as if the deadline had been set only then.
 
-use cellmesh_crdt::{Dot, Key};
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Dot, Key, Vector};
 
 use super::life::Life;
 use super::record::NEVER;
 use super::stretches::only;
-use super::writing::terms_under;
-use super::{Expiry, read};
+use super::writing::{claim_until, terms_under};
+use super::{Expiry, LONG_AGO_MS, has_passed, read};
 use crate::entry::Entry;
-use crate::kind::Kind;
+use crate::kind::{Kind, scan_prefix};
 use crate::number;
 use crate::value::ASSIGNMENT;
 
 /// For this long after a counter's first deadline, another cell that has counted may be about to set its own.
 const RIVALRY_MS: u64 = 2000;
-const COUNTER: &[u8] = &[Kind::String.tag()];
+/// A hash or a sorted set is a counter if one of its first so many members is. Each `EXPIRE` at a home looks at those.
+const MEMBERS_SEARCHED: usize = 32;
+/// So many of its members can have stragglers.
+const MEMBERS_CLAIMED: usize = 1024;
 
-/// Whether the key shows a string that only increments have made.
+/// Visits the last increment of each run in the strings, fields and scores that only increments have made.
+fn scan_counts(entry: &mut Entry, mut members_left: usize, mut visit: impl FnMut(Dot) -> ControlFlow<()>) {
+    let Some(kind @ (Kind::String | Kind::Hash | Kind::Ranked)) = entry.kind() else { return };
+    scan_prefix(entry, &[kind.tag()], |unit| {
+        if unit.versions(ASSIGNMENT).is_empty() {
+            number::runs(unit).try_for_each(|run| visit(run.item.version.dot))?;
+        }
+        members_left -= 1;
+        if members_left > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+}
+
 fn is_counter(entry: &mut Entry) -> bool {
-    entry.kind() == Some(Kind::String) && entry.unit(COUNTER).is_some_and(|unit| unit.versions(ASSIGNMENT).is_empty())
+    let mut is_found = false;
+    scan_counts(entry, MEMBERS_SEARCHED, |_| {
+        is_found = true;
+        ControlFlow::Break(())
+    });
+    is_found
+}
+
+/// The last increment of each run in a counter. Any other key has none.
+pub fn counted_increments(key: &mut dyn Key) -> Vec<Dot> {
+    let mut dots = Vec::new();
+    Entry::despite_loss(key, |entry| {
+        scan_counts(entry, MEMBERS_CLAIMED, |dot| {
+            dots.push(dot);
+            ControlFlow::Continue(())
+        })
+    });
+    dots
 }
 
 /// Whether a deadline that this cell set now would be its first for a counter.
@@ -37,21 +71,26 @@ pub fn is_before_first_deadline(key: &mut dyn Key) -> bool {
                 clock_ms < life.began_ms.saturating_add(RIVALRY_MS)
                     && life.record.roots.iter().chain([&life.record.dot]).all(|dot| dot.actor != actor)
             };
-            read(key).lives.iter().all(is_rivals)
-                && key.unit(COUNTER).into_iter().flat_map(number::runs).any(|run| run.item.version.dot.actor == actor)
+            read(key).lives.iter().all(is_rivals) && counted_increments(key).iter().any(|dot| dot.actor == actor)
         }
     }
 }
 
-/// Puts a counter's increments under its deadline, unless they have one, or were told to have none.
-pub fn claim_stragglers(key: &mut dyn Key) {
-    let Some(end_ms) = Entry::despite_loss(key, |entry| is_counter(entry).then(|| entry.deadline_ms())?) else {
-        return;
-    };
+/// Puts those of a counter's increments that are among these writes under its deadline, unless they have one, or were told
+/// to have none. A short life may be over by now, and they then end at once.
+pub fn claim_stragglers(key: &mut dyn Key, writes: &Vector) {
+    let (coming_ms, clock_ms) = (Entry::despite_loss(key, Entry::deadline_ms), key.clock_ms());
     let expiry = read(key);
-    let runs = key.unit(COUNTER).into_iter().flat_map(number::runs).map(|run| run.item.version.dot);
-    for run in Vec::from_iter(runs.filter(|run| is_under_no_life(&expiry, *run))) {
-        terms_under(&expiry, end_ms, key.clock_ms()).put_closed(key, only(run));
+    // A deadline that was set in the past is a deletion, which unseen writes outlive.
+    let last_ms = expiry.lives.iter().map(|life| life.record.end_ms).max();
+    let passed_ms = last_ms.filter(|end_ms| *end_ms != LONG_AGO_MS && has_passed(*end_ms, clock_ms));
+    let runs = counted_increments(key).into_iter().filter(|run| writes.has(*run) && is_under_no_life(&expiry, *run));
+    for run in BTreeSet::from_iter(runs) {
+        match (coming_ms, passed_ms) {
+            (Some(end_ms), _) => terms_under(&expiry, end_ms, clock_ms).put_closed(key, only(run)),
+            (None, Some(end_ms)) => claim_until(key, run, end_ms),
+            (None, None) => {}
+        }
     }
 }
 
