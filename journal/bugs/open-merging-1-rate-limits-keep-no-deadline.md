@@ -44,3 +44,4 @@ A hash or sorted set is a counter too if only increments have made one of its fi
 **Tests.** In `rate_limits::`, `a_counter_keeps_its_deadline_at_each_moment_of_a_move`, `…_while_no_frame_crosses_between_its_homes` and `so_does_a_field_or_a_score_…` fail on 0.8.0. The scripts left 0 of 4,001 and 0 of 6,921 counters.
 
 **Cost.** Each `EXPIRE` of a hash or sorted set at a home looks at up to 32 members. An asked home opens the key, and behind a backlog the race costs a fetch each way. In turn the setter no longer waits for a home's writes to other keys.
+On busy processors an `EXPIRE` of a hash of 4 or 32 fields took its home 31 to 46 µs, and one of a set, which has no such look, 27 to 41. That is within the noise of three runs.
