@@ -40,6 +40,7 @@ This page lists the key ones.
 ## Sync and links
 
 - [a-fair-queue](a-fair-queue.md): Why a moved shared tag collapsed, and what is left of that.
+- [a-late-crowd](a-late-crowd.md): How a late home keeps its ships in shared windows, and why the model stays.
 - [journals-of-changes](journals-of-changes.md): A return is served from journals of dots, and not from digests.
 - [finding-removals](finding-removals.md): The receiver finds removals from a rateless sketch.
 - [differences-of-documents](differences-of-documents.md): Documents cross as differences, though the sender keeps no old versions.

@@ -90,7 +90,7 @@ The last may be a real cost, since new writes now go before a backlog. It needs 
 ## What is left
 
 - **A late home's ships fall out of their shared window.** In the runs that did not recover, the homes with a full `sync` thread had a different backlog for each ship, of up to 350 kB, and the others the same 20 kB for all. By the counters, a window of a link's own costs some 20 ms, and a shared one under 1.
-  By reading, a link that is behind changes to the crowd with the slower pace, whose windows end elsewhere, and windows are kept for only three ticks. The slice was meant to end that, and did not. This is the next thing to mend.
+  By reading, a link that is behind changes to the crowd with the slower pace, whose windows end elsewhere, and windows are kept for only three ticks. The slice was meant to end that, and did not. That has since been [mostly mended](a-late-crowd.md).
 - **The kernel shares a full processor by thread.** A late home's syncing got about 120 ms of its 500, and commands 200, though they could have served that load in less. Words, fetches, the mesh and the watcher of long turns took another 120.
 - **Ships crowd on the homes that stay** while a wide slot moves. One had 33 of 72.
 - **The wait of moves has no measured gain.** It ends a move later, and cannot hold back the first, nor an operator who orders all at once.
