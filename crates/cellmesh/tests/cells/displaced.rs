@@ -289,6 +289,52 @@ async fn also_from_beneath_a_mount_whose_folder_stays_whole() -> Result<()> {
     Ok(())
 }
 
+/// Twice the ship starts before its mount, and is killed with a write that no handover has.
+async fn be_killed_after_two_late_mounts(deletes_what_is_left: bool) -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let home = cluster.folder(SHIP);
+    for (name, sum) in [("one", "11"), ("two", "22")] {
+        cluster.stop(SHIP).await?;
+        let volume = cluster.folder(name);
+        fs::create_dir(&volume)?;
+        let serve_in = |script: &str| {
+            let mut command = Command::new("unshare");
+            command.args(["-rm", "sh", "-c", script, "sh", PROGRAM]).current_dir(&home);
+            cluster.spawn_through(SHIP, command)
+        };
+        let mount = format!("mount --bind ../{name} data");
+        serve_in(&format!(
+            r#"(until [ -e ../{name}.go ]; do sleep 0.1; kill -0 $$ || exit; done; {mount}) & exec "$@""#
+        ))?;
+        write_in_the_wrong_folder(&cluster).await?;
+        fs::write(volume.with_extension("go"), "")?;
+        let find_handover = async || {
+            let mut files = content(&volume)?.into_iter();
+            files.find(|(file, _)| file.extension().is_some_and(|it| it == "handover")).context("there is none")
+        };
+        let (handover, first) = cluster.wait_for("a handover", find_handover).await?;
+        assert_eq!(cluster.run(SHIP, "INCRBY crates 1").await?, sum);
+        cluster.kill(SHIP).await?;
+        fs::write(volume.join(handover), first)?;
+        serve_in(&format!(r#"{mount} && exec "$@""#))?;
+        all_arrives(&cluster, &volume, sum).await?;
+        if deletes_what_is_left {
+            fs::remove_dir_all(fs::read_link(home.join("data/store"))?.parent().context("it lies in a folder")?)?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_from_beneath_the_next_late_mount() -> Result<()> {
+    be_killed_after_two_late_mounts(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_starts_before_its_mount_though_the_covered_store_was_deleted() -> Result<()> {
+    be_killed_after_two_late_mounts(true).await
+}
+
 /// A known bug: see `journal/bugs/reports-1-a-late-mount.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the last write is hidden")]

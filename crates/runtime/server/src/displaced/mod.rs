@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
+pub(crate) use self::beneath::drop_dead_links;
 use self::handover::Handovers;
 pub(crate) use self::handover::has_handovers;
 use self::other_data::OtherData;
