@@ -13,4 +13,4 @@
 **Test.** `rate_limits::a_life_that_is_shorter_than_the_wait_ends_too_but_one_in_the_past_is_a_deletion`.
 
 **Left.** If that home counts again after the deadline and before the claim has come back, it goes on from the straggler, and that increment has no deadline. It may be made after the reply, so nobody may claim it.
-This takes a life shorter than a round trip between depots, and a third request within that.
+This takes a life shorter than a round trip between depots, and a third request within that. Marked: `rate_limits::such_a_life_ends_though_a_third_request_comes_before_the_claim`.

@@ -16,4 +16,4 @@ A client that repeats only what was never answered sees just a late first run, s
 
 **Cost.** Such a script is a write, with a dot that is synced, as a plain command that changed nothing already was.
 
-**Left.** Work that gave nothing but errors, such as a lone `WRONGTYPE` or `SHORT`, still runs anew at the next leader. A receipt says only that the write has run, and must not stand for a refusal. It would need a new form of receipt.
+**Left.** Work that gave nothing but errors, such as a lone `WRONGTYPE` or `SHORT`, still runs anew at the next leader. A receipt says only that the write has run, and must not stand for a refusal. It would need a new form of receipt. Marked: `once::nor_does_its_command_that_gave_only_an_error`.

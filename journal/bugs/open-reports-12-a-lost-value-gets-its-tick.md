@@ -17,4 +17,4 @@ So the writer behind a relay never hears a false word, and needs no new message.
 **Cost.** A sent value that is damaged in the dark loses its tick until the cell links. A doubt outlives a restart only from protocol 9 on.
 
 **Left.** A holder with the whole value that links straight to a home with only the stand-in hears that home confirm the dot, and gives 1 until the home's question for the payload comes. That is the first moments of the link.
-Closing it would take a home's list of lost values ahead of each confirmation and frame, on other lanes.
+Closing it would take a home's list of lost values ahead of each confirmation and frame, on other lanes. Marked: `sent::nor_is_it_sent_as_its_writer_links_to_homes_that_have_only_its_stand_in`.

@@ -8,6 +8,6 @@
 
 **Fix.** A cell that still holds the key waits until it serves it, and repeats the piece there.
 
-**Left.** By the code, it can still happen if the range leaves that cell while it is down.
+**Left.** It still happens if the range leaves that cell while it is down, and its repeat of the piece overtakes its backlog. Marked: `nor_if_its_slot_moves_while_its_leader_is_down`.
 
 **Test.** That one, in `one_winner::large_returns` of `sessions`.

@@ -23,7 +23,7 @@ B's list goes by them from before the merge until after it, under its own lock, 
 
 It costs each such frame a vector and its span's names, which are 512 KiB at most in all. What is left:
 
-- The names are saved with B's next batch. After a crash before that, B must ask again.
+- The names are saved with B's next batch. After a crash before that, B must ask again. Marked: `sent::they_keep_them_through_a_crash_just_after_the_removals`.
 - A courier file has no names.
 - A key that a neighbour has fetched and merged by itself comes as a removal by all the writes that its sender knew. It gives 0 until those are homed. This is read from the code, and not shown.
 

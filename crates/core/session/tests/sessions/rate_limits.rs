@@ -159,6 +159,31 @@ fn a_life_that_is_shorter_than_the_wait_ends_too_but_one_in_the_past_is_a_deleti
     }
 }
 
+/// A known bug: see `journal/bugs/open-clients-12-a-short-rate-limit-never-ends.md`.
+#[test]
+#[should_panic(expected = "the counter has no deadline")]
+fn such_a_life_ends_though_a_third_request_comes_before_the_claim() {
+    let mut world = World::meshed(2);
+    let [first, second] = world.homes("{far}");
+    assert_eq!(world.run_at(first, "INCR {far}hits"), "1");
+    world.pass(SECOND);
+    world.delay(first, second, SECOND / 10);
+    world.delay(second, first, SECOND / 10);
+    let (setter, other) = (world.connect(first), world.connect(second));
+    world.send(other, "INCR {far}hits");
+    world.send(setter, "PEXPIRE {far}hits 1");
+    world.pass(SECOND * 3 / 20);
+    assert_eq!((world.take(other), world.take(setter)), ("2".into(), "".into()));
+    let third = world.run(other, "INCR {far}hits");
+    if third == "1" {
+        assert_eq!(world.run(other, "PEXPIRE {far}hits 1"), "1");
+    }
+    assert_eq!(world.receive(setter, 1), "1");
+    world.pass(SECOND * 2);
+    let left = CORES.map(|cell| world.run_at(cell, "GET {far}hits"));
+    assert_eq!(left, ["nil"; 3], "the counter has no deadline, and its last request got {third}");
+}
+
 #[test]
 fn a_counter_keeps_a_deadline_if_several_depots_have_counted_its_first() {
     let (mut world, mut keys) = (World::meshed(3), Vec::new());

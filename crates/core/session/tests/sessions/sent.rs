@@ -487,6 +487,38 @@ fn a_value_that_a_relay_lost_on_its_way_is_unsent_until_a_home_has_it_whole() {
     }
 }
 
+/// A known bug: see `journal/bugs/open-reports-12-a-lost-value-gets-its-tick.md`.
+#[test]
+#[should_panic(expected = "no home has the value")]
+fn nor_is_it_sent_as_its_writer_links_to_homes_that_have_only_its_stand_in() {
+    let mut world = convoy();
+    darken(&mut world, &CONVOY);
+    save_form(&mut world, "mule");
+    world.crash("mule");
+    world.crash("truck");
+    lose_payloads(&mut world, FIELD);
+    darken(&mut world, &[]);
+    let is_lost = |world: &World| CORES.iter().all(|home| world[*home].replica.lost_key_count() == 1);
+    assert!(is_lost(&world));
+    world.start_meshed_apart("mule", &CORES);
+    world.pass(PER_LINK);
+    assert_eq!(sent(&mut world, "mule", "{own}form"), "0");
+    world.cut("mule", &CORES[1..]);
+    let ([mule, home], end) = (["mule", "a"].map(|it| world.sim.index_of(&it.into())), world.sim.now + 60 * SECOND);
+    while !world.sim.links().contains(&(mule, home)) || !world.sim.links().contains(&(home, mule)) {
+        assert!(world.sim.now < end, "they never link");
+        world.sim.run_for(Duration::from_micros(20));
+    }
+    // The home's greeting comes at once, and its question for the payload two seconds late.
+    world.sim.hold_back(mule, home, &[SimLane::Control], world.sim.now + SECOND / 5);
+    world.pass(SECOND / 10);
+    world.sim.hold_back(home, mule, &[SimLane::Control], world.sim.now + 2 * SECOND);
+    while sent(&mut world, "mule", "{own}form") == "0" {
+        assert!(world.sim.now < end, "it is never sent");
+    }
+    assert!(!is_lost(&world), "it has its tick, and no home has the value");
+}
+
 #[test]
 fn a_depots_write_that_is_read_ahead_leaves_the_tick_whoever_else_writes_beside_it() {
     for dark in [&[][..], &CONVOY[..1]] {
@@ -602,6 +634,21 @@ fn the_other_keys_keep_their_ticks_while_such_removals_arrive() {
     world.reboot("truck");
     world.pass(15 * SECOND);
     assert_eq!(sent(&mut world, "truck", &format!("{others} {{own}}set {{own}}gone000007")), "1".repeat(21) + "00");
+}
+
+/// A known bug: see `journal/bugs/sent-1-a-neighbours-removals-have-no-names.md`.
+#[test]
+#[should_panic(expected = "the tick has gone")]
+fn they_keep_them_through_a_crash_just_after_the_removals() {
+    let mut world = before_many_removals();
+    await_merge(&mut world, "truck", "SCARD {own}set", "1");
+    world.cut("truck", &[&CORES[..], &[FIELD, "mule"]].concat());
+    assert_eq!(sent(&mut world, "truck", "{own}kept {own}set"), "10");
+    world["truck"].replica.write_log().unwrap();
+    world.reboot("truck");
+    world.pass(15 * SECOND);
+    assert_eq!(world.run_at("truck", "SCARD {own}set"), "1");
+    assert_eq!(sent(&mut world, "truck", "{own}kept"), "1", "the tick has gone");
 }
 
 #[test]

@@ -98,6 +98,41 @@ fn no_piece_goes_back_twice_however_often_its_leader_restarts() {
     assert!(after == before, "{}", after.replace('x', ""));
 }
 
+/// A known bug: see `journal/bugs/returns-3-a-piece-goes-back-twice.md`.
+#[test]
+#[should_panic(expected = "a piece went back twice")]
+fn nor_if_its_slot_moves_while_its_leader_is_down() {
+    let mut world = World::meshed(2);
+    let [first, second] = homes_of(&world, "{q}");
+    fill(&mut world, first, true, (12, 200_000));
+    let before = world.run_at(first, "LRANGE {q} 0 -1");
+    let connection = await_reply(&mut world, FIELD, false, "LPOP {q} 12\n");
+    move_from(&mut world, [first, second]);
+    drop(connection);
+    world.hold(second, TaskKind::Send, true);
+    let (begun, end) = (world[second].replica.last_dot(), world.sim.now + SECOND * 300);
+    while world[second].replica.last_dot() == begun {
+        assert!(world.sim.now < end, "the return has not begun here");
+        step_with_one_commit(&mut world, second);
+    }
+    world.crash(second);
+    world.stick_disk(second, false);
+    world.pass(SECOND * 15);
+    let slot = world.slot_of("{q}");
+    world.command(Change::Move { slot, from: second.into(), to: first.into() });
+    world.pass(SECOND * 90);
+    assert!(world[first].view().serves(cellmesh_crdt::Position::of(b"{q}")));
+    // Its repeat of the piece overtakes its backlog.
+    world.start_meshed_apart(second, &[]);
+    world.hold(second, TaskKind::Send, true);
+    world.pass(SECOND * 15);
+    world.hold(second, TaskKind::Send, false);
+    world.pass(SECOND * 90);
+    let after = world.run_at(first, "LRANGE {q} 0 -1");
+    assert!(after.len() <= before.len(), "a piece went back twice: {}", after.replace('x', ""));
+    assert!(after == before, "{}", after.replace('x', ""));
+}
+
 /// The last release would take a first piece for the whole.
 #[test]
 fn a_return_is_one_write_until_the_upgrade_is_finished() {
