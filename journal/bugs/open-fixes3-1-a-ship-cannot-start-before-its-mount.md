@@ -16,6 +16,6 @@ If they are live, a late mount uses their folder again, and finishes a move that
 | A start moves the store and log back | The killed run's trace names their folder, and may still wait on the volume. Its last writes would be out of reach. |
 | A start removes any dead link | An operator's link to a disk that is not mounted yet must stay an error. |
 
-**Cost.** Each start reads two links. The folder stays until the operator deletes it.
+**Cost.** Each start reads two links. One that removes them reports damage, since the `progress` file has stayed. The folder stays until the operator deletes it.
 
 **Tests.** `displaced::a_cell_starts_before_its_mount_though_the_covered_store_was_deleted` and `displaced::and_from_beneath_the_next_late_mount`, on real cells. The script is in `tests/finds/speed`.
