@@ -38,7 +38,7 @@ struct Hold {
 /// Homes that have taken no notice for a request's whole wait count as dark. A wait in which this cell was paused says nothing of them.
 fn may_answer_alone(wait: &Range<Duration>, executor: &Executor, now: Now) -> bool {
     let has_paused = executor.leaders.silence.lock().has_paused_since(wait.start, executor.host.uptime(now));
-    (!has_paused).then(|| executor.note_lone_answer()).is_some()
+    !has_paused && executor.save_lone_answer()
 }
 
 impl Holding {
@@ -191,6 +191,10 @@ impl Session {
                 if now.uptime >= wait.end {
                     is_overdue = true;
                     break 'holds;
+                }
+                // That takes a commit, for which no time is left at the wait's end.
+                if now.uptime + COPY_TIME >= wait.end {
+                    executor.save_lone_answer();
                 }
                 // A hurry reaches only what is synced.
                 if let Some(lsn) = self.replies.awaited_lsn().filter(|_| awaited == Awaited::Sync) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Border, CellId, Dot, Now, Position, Vector, overlap, probe};
 use cellmesh_map::{Range, Stretch};
-use cellmesh_replica::Serial;
+use cellmesh_replica::{Lsn, Serial};
 use parking_lot::Mutex;
 
 use super::{Answers, Layout};
@@ -50,8 +50,8 @@ pub(crate) struct Copies {
     progress: Mutex<Progress>,
     /// By the start of its range, a write that was not confirmed in time. No copy is waited for there until it has been.
     late: Mutex<BTreeMap<Position, (Position, Dot)>>,
-    /// The last actor of this run that has answered alone.
-    pub(super) lone_actor: Mutex<Option<Actor>>,
+    /// The last actor of this run that may answer alone, and the place of that note in the log.
+    pub(super) lone_note: Mutex<Option<(Actor, Lsn)>>,
 }
 
 /// How far carbons have got.
@@ -175,11 +175,8 @@ impl Executor {
         if homes.is_empty() {
             // Its lease outlasts links that were reset, and the others may be about to go on without it.
             let is_sought = |home: &CellId| *home != self.cell && !self.leaders.is_dark(home);
-            if range.active_homes().any(is_sought) {
-                return Err(Awaited::Link);
-            }
-            self.note_lone_answer();
-            return Ok(false);
+            let must_wait = range.active_homes().any(is_sought) || !self.save_lone_answer();
+            return if must_wait { Err(Awaited::Link) } else { Ok(false) };
         }
         let place = (write.position, self.replica.dot_of(write.serial));
         if self.is_confirmed(place, range, &homes) {

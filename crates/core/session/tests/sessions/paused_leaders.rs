@@ -153,6 +153,27 @@ fn a_killed_leader_takes_back_only_unanswered_writes_that_a_deletion_has_followe
     }
 }
 
+#[test]
+fn a_leader_answers_alone_only_once_its_disk_says_that_it_has() {
+    for sound_time in (0..8).map(|step| SECOND / 3 * step) {
+        let mut world = World::meshed(3);
+        let old = leader_among(&mut world, &CORES, "{t}k");
+        let client = world.connect_to_cluster_port(old);
+        world.cut(old, &others(old));
+        world.send(client, "SET {t}k first");
+        world.pass(STEP * 4 + sound_time);
+        world.stick_disk(old, true);
+        let reply = world.receive(client, 1);
+        world.crash(old);
+        let new = leader_among(&mut world, &others(old), "{t}k");
+        assert_eq!(run_at_cluster_port(&mut world, new, "SET {t}k again; DEL {t}k"), "OK; 1");
+        world.stick_disk(old, false);
+        world.start_meshed(old);
+        let value = read_at(&mut world, &CORES, "GET {t}k");
+        assert!(reply.contains("UNCERTAIN") || (&*reply, &*value) == ("OK", "first"), "{reply}, and then {value}");
+    }
+}
+
 /// A known bug: see `journal/bugs/open-record-6-a-deleted-key-comes-back-with-its-killed-leader.md`.
 #[test]
 #[should_panic(expected = "the key is back")]

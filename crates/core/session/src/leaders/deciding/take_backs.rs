@@ -166,14 +166,18 @@ impl Executor {
             && self.replica.allows(V9)
     }
 
-    /// Saves that a cluster client gets a reply which no other home knows of.
+    /// Saves that a cluster client may get a reply which no other home knows of. No such reply leaves until this says that it is on disk.
     #[cold]
-    pub fn note_lone_answer(&self) {
-        let (actor, mut noted) = (self.replica.actor(), self.leaders.copies.lone_actor.lock());
-        if *noted != Some(actor) && self.replica.allows(V9) {
-            let note = Note { name: lone_name(actor), value: Some(self.tokens.lasting(&())) };
-            *noted = self.replica.put_notes_in_reserve(vec![note]).ok().map(|_| actor);
+    pub fn save_lone_answer(&self) -> bool {
+        if !self.replica.allows(V9) {
+            return true;
         }
+        let (actor, mut noted) = (self.replica.actor(), self.leaders.copies.lone_note.lock());
+        if noted.is_none_or(|(its, _)| its != actor) {
+            let note = Note { name: lone_name(actor), value: Some(self.tokens.lasting(&())) };
+            *noted = self.replica.put_notes_in_reserve(vec![note]).ok().map(|lsn| (actor, lsn));
+        }
+        noted.is_some_and(|(_, lsn)| lsn <= self.replica.synced())
     }
 
     /// Notes that a cluster client has deleted all of these keys, which must still be locked.
