@@ -185,6 +185,26 @@ fn such_a_life_ends_though_a_third_request_comes_before_the_claim() {
 }
 
 #[test]
+fn work_that_sets_no_deadline_ends_no_increment_by_an_earlier_life() {
+    let counters = [("INCRBY KEY", "GET KEY"), ("HINCRBY KEY hits", "HGET KEY hits")];
+    let idle = ["EXPIRE KEY 100 XX", "EXPIRE KEY 100 GT", "EXPIRE KEY soon", "GETEX KEY"];
+    let mut world = World::meshed(3);
+    for (number, ((count, read), idle, adds_own)) in iproduct!(counters, idle, [false, true]).enumerate() {
+        let on_key = |text: &str| text.replace("KEY", &format!("{{own}}hits{number}"));
+        let [first, second, ..] = CORES;
+        assert_eq!(world.run_at(first, &on_key(&format!("{count} 1; PEXPIRE KEY 300"))), "1; 1");
+        world.pass(SECOND);
+        assert_eq!(world.run_at(second, &on_key(&format!("{count} 100"))), "100");
+        world.pass(SECOND);
+        let write = if adds_own { format!("{count} 1") } else { "INCR {own}other".into() };
+        world.run_at(first, &on_key(&format!("MULTI; {write}; {idle}; EXEC")));
+        world.pass(SECOND);
+        let sum = if adds_own { "101" } else { "100" };
+        assert_eq!(CORES.map(|cell| world.run_at(cell, &on_key(read))), [sum; 3], "{write}; {idle}");
+    }
+}
+
+#[test]
 fn a_counter_keeps_a_deadline_if_several_depots_have_counted_its_first() {
     let (mut world, mut keys) = (World::meshed(3), Vec::new());
     for (first, second, third) in iproduct!([0, 8], [0, 1, 2, 3, 5, 8, 20], [0, 2, 6, 21]) {

@@ -77,12 +77,13 @@ pub fn is_before_first_deadline(key: &mut dyn Key) -> bool {
 }
 
 /// Puts those of a counter's increments that are among these writes under its deadline, unless they have one, or were told
-/// to have none. A short life may be over by now, and they then end at once.
-pub fn claim_stragglers(key: &mut dyn Key, writes: &Vector) {
+/// to have none. If the `setter` gave it a short life that is over by now, they end at once. An earlier life ends none of them.
+pub fn claim_stragglers(key: &mut dyn Key, setter: Dot, writes: &Vector) {
     let (coming_ms, clock_ms) = (Entry::despite_loss(key, Entry::deadline_ms), key.clock_ms());
     let expiry = read(key);
     // A deadline that was set in the past is a deletion, which unseen writes outlive.
-    let last_ms = expiry.lives.iter().map(|life| life.record.end_ms).max();
+    let is_its_own = expiry.lives.iter().any(|life| life.record.dot == setter);
+    let last_ms = expiry.lives.iter().map(|life| life.record.end_ms).max().filter(|_| is_its_own);
     let passed_ms = last_ms.filter(|end_ms| *end_ms != LONG_AGO_MS && has_passed(*end_ms, clock_ms));
     let runs = counted_increments(key).into_iter().filter(|run| writes.has(*run) && is_under_no_life(&expiry, *run));
     for run in BTreeSet::from_iter(runs) {
