@@ -1,6 +1,6 @@
 # open-checks-7: tests that timed the machine
 
-**Two tests are replaced, and no cell is faster for it.** They failed in runs of the suite on a crowded machine. None gave a wrong value. Nobody else has read the changes yet.
+**One test is replaced, and no cell is faster for it.** These failed in runs of the suite on a crowded machine. None gave a wrong value.
 
 ## `full_disks::three_homes_that_small_values_…`
 
@@ -10,13 +10,15 @@ Removals got `BEHIND` in 3 of 8 runs, with 12 cells on four busy processors.
 With six cells on four processors, the slowest page of 2,000 `PEXPIRE`s took 2.3 and 2.6 s, and of `DEL`s 0.2 and 0.3 s. A request has 2.9 s, and so has a short pipeline as a whole.
 `BEHIND` is the documented answer then, and says that the command has not run. The tests took it for a failure.
 
-**Now.** They send those commands again, for up to a minute for each page. Each must remove its key, which was not checked before. `MISCONF`, `UNCERTAIN` and a restart still fail them. None of 8 runs failed, with the same 12 cells.
+**First tried.** They sent those commands again, for up to a minute for each page. A model, as second reader, found that looser: it no longer showed that removals go unrefused.
+
+**Now.** No refusal passes, and each command must remove its key, which was not checked before. They go in pages of 200, as the test's writes do, so the test no longer asserts a rate.
 
 **Left.** Many deadlines on a full disk are slow: about 2,000 a second here. Flushing less often between compactions was not tried.
 
 ## `growth::an_expired_hash_of_many_counters_is_deleted_within_memory`
 
-It tests memory, but gave the deletion 60 s. That takes 14 to 28 s on four processors. It now waits for as long as the hash goes on shrinking, as the other tests of that hash do. Its limit on memory is as it was.
+It gives the deletion 60 s, which takes 14 to 28 s on four processors. A change had it wait for as long as the hash shrank. That was looser, and nobody could make the old test fail, so it was taken back.
 
 ## Not changed
 

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, ClusterPlan, Command, PATIENCE, Reply, command, render};
+use cellmesh_harness::{Cluster, ClusterPlan, Command, Reply, command, render};
 use tokio::process::Child;
 
 use crate::bad_disks::mount_disk;
-use crate::data::{PIPELINE, noise};
+use crate::data::noise;
 use crate::plan;
 
 const PAGE: usize = 200;
@@ -51,28 +51,15 @@ impl Scene {
         Ok(Self { cluster, size_bytes, saved, _disks })
     }
 
-    /// Removals wait for compactions, which on a slow machine can outlast a request's time. No other refusal passes.
-    async fn run_as_the_store_allows(&self, mut commands: Vec<Command>) -> Result<()> {
-        let (mut client, began) = (self.cluster.connect("core-1").await?, Instant::now());
-        while !commands.is_empty() {
-            ensure!(began.elapsed() < PATIENCE, "{} removals are still behind", commands.len());
-            let replies = client.pipeline(&commands).await?;
-            for (command, reply) in std::mem::take(&mut commands).into_iter().zip(replies) {
-                if render(&reply).contains("BEHIND") {
-                    commands.push(command);
-                } else {
-                    ensure!(reply == Reply::Integer(1), "{command:?} got {reply:?}");
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Sends the command for half of the crates, and waits until each home takes writes again.
     async fn remove_half(&mut self, removal: impl Fn(String) -> Command) -> Result<()> {
         let removed = self.saved.split_off(self.saved.len() / 2);
-        for page in removed.chunks(PIPELINE) {
-            self.run_as_the_store_allows(page.iter().map(|index| removal(key(*index))).collect()).await?;
+        let mut client = self.cluster.connect("core-1").await?;
+        for page in removed.chunks(PAGE) {
+            let commands = Vec::from_iter(page.iter().map(|index| removal(key(*index))));
+            for (command, reply) in commands.iter().zip(client.pipeline(&commands).await?) {
+                ensure!(reply == Reply::Integer(1), "{command:?} got {reply:?}");
+            }
         }
         for cell in self.cluster.names() {
             self.cluster.wait_for_reply(&cell, command!["SET", cell.as_str(), noise(0, 2 << 20)], "OK").await?;

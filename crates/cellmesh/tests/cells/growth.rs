@@ -217,8 +217,14 @@ async fn a_key_can_be_deleted_however_many_counters_it_has() -> Result<()> {
 async fn an_expired_hash_of_many_counters_is_deleted_within_memory() -> Result<()> {
     let cluster = with_many_counters(Some("10s".into())).await?;
     assert_eq!(cluster.run("core-1", "PEXPIRE {a}tally 1").await?, "1");
-    let mut sizes = String::new();
-    while !next_sizes(&cluster, "core-1", &mut sizes).await?.contains("\"value_bytes\":0") {}
+    let is_deleted = || async {
+        // Each look holds the key for a pass over it, in which nothing is deleted.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let sizes = cluster.run("core-1", "MESH KEYINFO {a}tally").await?;
+        ensure!(sizes.contains("\"value_bytes\":0"), "{sizes}");
+        Ok(())
+    };
+    cluster.wait_for("the counters to be deleted", is_deleted).await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
     cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await?;
     check_peaks(&cluster)
