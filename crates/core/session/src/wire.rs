@@ -82,8 +82,8 @@ pub(crate) enum Work {
     Carbon(Blob),
     /// From protocol 9 on: has it send the asking home these keys of its decision by express, up to that write: a `()`.
     SendResult(Dot, #[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<Blob>),
-    /// From protocol 9 on: to put the increments among these writes under the deadline that this write gave a counter, once it has them all: a `()`.
-    ClaimStragglers(Box<(Blob, Dot, Vector)>),
+    /// From protocol 9 on: to put the increments among these writes under this counter's deadline, once it has them all: a `()`.
+    ClaimStragglers(Box<(Blob, Vector)>),
     /// From protocol 9 on: whether its cluster clients have deleted these keys without seeing these writes: a `Vec<Deletions>`.
     Deletions(#[serde(deserialize_with = "cellmesh_forward::metered_list")] Vec<(Blob, Dot)>),
 }

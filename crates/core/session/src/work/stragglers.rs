@@ -50,7 +50,7 @@ impl StragglerWait {
     }
 }
 
-/// A counter, with the write that was to give it its deadline. One with a condition may have given it none.
+/// A counter, with the write that gave it its deadline.
 #[derive(Clone)]
 struct Counter {
     key: Blob,
@@ -174,15 +174,15 @@ impl Executor {
     }
 
     /// Claims the stragglers among these writes, and returns the place in the log. It is busy until the key shows them all.
-    fn claim(&self, key: &[u8], setter: Dot, writes: &Vector, now: Now) -> Result<Lsn, Stop> {
+    fn claim(&self, key: &[u8], writes: &Vector, now: Now) -> Result<Lsn, Stop> {
         self.view.load().serves(Position::of(key)).then_some(()).ok_or(Stop::NotServed)?;
         self.poll_shown(key, writes, now).then_some(()).ok_or(Stop::Busy)?;
-        Ok(self.ahead.execute_plain(&[key], Access::Write, now, |it, _| claim_stragglers(it[0], setter, writes))?.lsn)
+        Ok(self.ahead.execute_plain(&[key], Access::Write, now, |it, _| claim_stragglers(it[0], writes))?.lsn)
     }
 
     /// Does that for a home that has stopped serving the key since it set the deadline.
-    pub(super) fn claim_for_leaver(&self, (key, setter, writes): &(Blob, Dot, Vector), now: Now) -> Result<Ran, Stop> {
-        self.claim(key, *setter, &writes.join(&Vector::from_iter([*setter])), now).map(|lsn| Ran::value(&(), lsn, &[]))
+    pub(super) fn claim_for_leaver(&self, (key, writes): &(Blob, Vector), now: Now) -> Result<Ran, Stop> {
+        self.claim(key, writes, now).map(|lsn| Ran::value(&(), lsn, &[]))
     }
 
     /// The home that claims in this one's place: the one that has the increments, if it stays.
@@ -217,11 +217,11 @@ impl Claim {
         if let Some(errand) = &self.errand {
             return errand.collect(waker).next().is_none();
         }
-        match executor.claim(key, *dot, &self.writes, now) {
+        match executor.claim(key, &self.writes, now) {
             Ok(claimed_at) => claims.lock().iter_mut().for_each(|lsn| *lsn = claimed_at.max(*lsn)),
             Err(Stop::Busy) => return now.uptime < *until + LATE_CLAIM_TIME,
             Err(_) => {
-                let work = Work::ClaimStragglers(Box::new((key.clone(), *dot, self.writes.clone())));
+                let work = Work::ClaimStragglers(Box::new((key.clone(), self.writes.join(&Vector::from_iter([*dot])))));
                 let job = executor.heir_of_claim(key, &self.home).map(|heir| Job::ask(work, heir));
                 self.errand = job.map(|job| Errand::start(service, vec![job], now.uptime));
             }

@@ -141,22 +141,57 @@ fn a_counter_keeps_its_deadline_while_no_frame_crosses_between_its_homes() {
     assert_all_end(&mut world, vec![key.into()]);
 }
 
+/// What each depot shows of a counter that one has given this life, while another counted.
+fn left_by_a_life_that_is_shorter_than_the_wait(life_ms: u32) -> [String; 3] {
+    let mut world = World::meshed(2);
+    let [first, second] = world.homes("{far}");
+    assert_eq!(world.run_at(first, "INCR {far}hits"), "1");
+    world.pass(SECOND);
+    world.delay(first, second, SECOND / 10);
+    world.delay(second, first, SECOND / 10);
+    let other = world.connect(second);
+    world.send(other, "INCR {far}hits");
+    assert_eq!(world.run_at(first, &format!("PEXPIRE {{far}}hits {life_ms}")), "1");
+    assert_eq!(world.receive(other, 1), "2");
+    world.pass(SECOND * 2);
+    CORES.map(|cell| world.run_at(cell, "GET {far}hits"))
+}
+
 #[test]
-fn a_life_that_is_shorter_than_the_wait_ends_too_but_one_in_the_past_is_a_deletion() {
-    for (life, left) in [("1", "nil"), ("0", "1")] {
-        let mut world = World::meshed(2);
-        let [first, second] = world.homes("{far}");
-        assert_eq!(world.run_at(first, "INCR {far}hits"), "1");
+fn a_deadline_in_the_past_is_a_deletion_which_an_unseen_increment_outlives() {
+    assert_eq!(left_by_a_life_that_is_shorter_than_the_wait(0), ["1"; 3]);
+}
+
+/// A known bug: see `journal/bugs/open-clients-12-a-short-rate-limit-never-ends.md`.
+#[test]
+#[should_panic(expected = "the counter has no deadline")]
+fn a_life_that_is_shorter_than_the_wait_ends_too() {
+    assert_eq!(left_by_a_life_that_is_shorter_than_the_wait(1), ["nil"; 3], "the counter has no deadline");
+}
+
+#[test]
+fn an_increment_that_follows_such_a_life_stays_though_it_comes_before_the_reply() {
+    let mut world = World::meshed(3);
+    let [first, second, ..] = CORES;
+    world.delay(first, second, SECOND / 10);
+    world.delay(second, first, SECOND / 10);
+    let mut fresh_count = 0;
+    for pause_ms in (10..200).step_by(10) {
+        let key = format!("{{own}}hits{pause_ms}");
+        assert_eq!(world.run_at(first, &format!("INCR {key}")), "1");
         world.pass(SECOND);
-        world.delay(first, second, SECOND / 10);
-        world.delay(second, first, SECOND / 10);
-        let other = world.connect(second);
-        world.send(other, "INCR {far}hits");
-        assert_eq!(world.run_at(first, &format!("PEXPIRE {{far}}hits {life}")), "1");
-        assert_eq!(world.receive(other, 1), "2");
+        let setter = world.connect(first);
+        world.send(setter, &format!("PEXPIRE {key} 1"));
+        world.pass(Duration::from_millis(pause_ms));
+        let is_fresh = world.run_at(second, &format!("INCRBY {key} 7")) == "7";
+        assert_eq!(world.receive(setter, 1), "1");
         world.pass(SECOND * 2);
-        assert_eq!(CORES.map(|cell| world.run_at(cell, "GET {far}hits")), [left; 3]);
+        if is_fresh {
+            fresh_count += 1;
+            assert_eq!(CORES.map(|cell| world.run_at(cell, &format!("GET {key}"))), ["7"; 3], "after {pause_ms} ms");
+        }
     }
+    assert!(fresh_count > 0);
 }
 
 /// A known bug: see `journal/bugs/open-clients-12-a-short-rate-limit-never-ends.md`.

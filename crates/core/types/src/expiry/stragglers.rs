@@ -11,8 +11,8 @@ use cellmesh_crdt::{Dot, Key, Vector};
 use super::life::Life;
 use super::record::NEVER;
 use super::stretches::only;
-use super::writing::{claim_until, terms_under};
-use super::{Expiry, LONG_AGO_MS, has_passed, read};
+use super::writing::terms_under;
+use super::{Expiry, read};
 use crate::entry::Entry;
 use crate::kind::{Kind, scan_prefix};
 use crate::number;
@@ -77,21 +77,13 @@ pub fn is_before_first_deadline(key: &mut dyn Key) -> bool {
 }
 
 /// Puts those of a counter's increments that are among these writes under its deadline, unless they have one, or were told
-/// to have none. If the `setter` gave it a short life that is over by now, they end at once. An earlier life ends none of them.
-pub fn claim_stragglers(key: &mut dyn Key, setter: Dot, writes: &Vector) {
-    let (coming_ms, clock_ms) = (Entry::despite_loss(key, Entry::deadline_ms), key.clock_ms());
+/// to have none. A life that is over claims none: they may have been made after it.
+pub fn claim_stragglers(key: &mut dyn Key, writes: &Vector) {
+    let Some(end_ms) = Entry::despite_loss(key, Entry::deadline_ms) else { return };
     let expiry = read(key);
-    // A deadline that was set in the past is a deletion, which unseen writes outlive.
-    let is_its_own = expiry.lives.iter().any(|life| life.record.dot == setter);
-    let last_ms = expiry.lives.iter().map(|life| life.record.end_ms).max().filter(|_| is_its_own);
-    let passed_ms = last_ms.filter(|end_ms| *end_ms != LONG_AGO_MS && has_passed(*end_ms, clock_ms));
     let runs = counted_increments(key).into_iter().filter(|run| writes.has(*run) && is_under_no_life(&expiry, *run));
     for run in BTreeSet::from_iter(runs) {
-        match (coming_ms, passed_ms) {
-            (Some(end_ms), _) => terms_under(&expiry, end_ms, clock_ms).put_closed(key, only(run)),
-            (None, Some(end_ms)) => claim_until(key, run, end_ms),
-            (None, None) => {}
-        }
+        terms_under(&expiry, end_ms, key.clock_ms()).put_closed(key, only(run));
     }
 }
 
