@@ -108,6 +108,9 @@ This page lists the key ones.
 - [simulator](simulator.md): What the simulator checks against.
 - [one-test-world](one-test-world.md): All tests share one simulated world.
 - [promise-list](promise-list.md), [promise-exceptions](promise-exceptions.md): Every promise and every exception, by number.
+- [the-full-storm-after-the-speed-work](the-full-storm-after-the-speed-work.md): The first run with 2 billion keys that passed, and what stands in the way of the aims.
+- [the-yardstick](the-yardstick.md): Each speed change beside 0.8.0 on one machine, where none gains.
+- [threads-that-wait-beside-idle-processors](threads-that-wait-beside-idle-processors.md): How much of that is the kernel's doing.
 - [the-full-storm-of-0.8.0](the-full-storm-of-0.8.0.md): Where the time went with 2 billion keys, in the run that lost increments.
 - [last-checks-of-0.8.0](last-checks-of-0.8.0.md): Every run of the fault suite and of the check of promises for this release.
 - [checking-from-outside](checking-from-outside.md): Answers are checked from a record of requests.

@@ -238,3 +238,23 @@ Sound depots refused their own clients in the first ten seconds. Those that refu
 So the next thing to try is less packing at a depot whose commands wait. These four borrowings took 285 processor hours.
 
 The storm's tenth then passed on one machine, with `5edbc47a`. A run just before it had been confined to five processors by mistake. It refused most requests from the calm on, gave no wrong answer, and stopped in the dark.
+
+## The manual's table for 0.8.0
+
+40 core cells had a machine each, and 240 field cells shared 20. The machines are virtual ones with 8 processors, of which the load and the network take two, and each run had other ones. The builds had frame pointers and no profile.
+The first two runs had `--keys 20000000 --long 120s`, and builds from just before 0.8.0. The last two are of earlier commits on the way to it.
+
+| | aim | slower processors | `ab7d0e96`, faster ones | 2 billion keys, `7710ff91` | the same at half of the peak, `326ad9c9` |
+| --- | --- | --- | --- | --- | --- |
+| the time that hosts withheld | | 3 to 8% | 8 to 11% | 1 to 2% | 15 to 20% |
+| the run | passes | **passed** | **failed** | **failed** | **failed** |
+| wrong answers in checked reads | none | none in 176 million | none in 169 million | none in 744 million | none in 372 million |
+| the final check of every changed key | passes | passed, for 48 million copies | 1,541 of 47 million failed; those that it printed were refusals | did not end: its reads were refused | passed, for 93 million |
+| the audit of the stored keys | passes | passed | passed | not reached | stopped: its reads were refused |
+| heavy merges, with a floor of 34 s | 42.5 s | 33 to 43 s | 34 to 39 s | 32 to 59 s | 30 to 69 s |
+| long merges | 1.1 × floor + 5 s | 108 to 122 s for a floor of 127 | 111 to 126 s for 127 | 663 to 750 s for 629 | 480 to 734 s for 626 |
+| merges within that aim | 60 | 56 | 60 | 45 | 40 |
+| refused | under 0.01% | 0.75% | 0.2% | 1.0% | 0.7% |
+| refused by a ship that may not | none | none | none | none | 330 |
+| the median depot's p99: calm; in moves; beside the failure | 25; 50; 250 | 366; 379; 3,328 | 154; 312; 1,398 | 328; 602; 3,213 | 605; 611; 2,261 |
+| a depot's mean processors: calm; merging | 4 | 2.7; 3.6 | 2.2; 3.1 | 3.7; 4.3 | 2.5; 3.2 |

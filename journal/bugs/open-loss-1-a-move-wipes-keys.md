@@ -14,5 +14,6 @@ Until an upgrade is finished, a cell asks a depot that may be filling only for f
 
 **Tests.** `fills::` in `replica`. In `ahead`, `a_key_that_is_fetched_from_a_home_during_its_fill_loses_nothing`, `a_state_without_its_payloads_…` and `until_the_upgrade_is_finished_…`.
 The simulator catches the planted `knowledge-before-keys`.
+Both of the testers' scripts said `OK` five times in five, and [the full storm](../the-full-storm-after-the-speed-work.md) passed.
 
 **Cost.** Each piece of up to 32 MiB takes all key locks once more. Before an upgrade is finished, a key that is fetched from a joining or leaving depot comes as frames.
