@@ -12,3 +12,4 @@
 **Fix.** A life that is over claims nothing, as in 0.8.0. **The cost** is that clients-12 is open again.
 
 **Tests.** In `rate_limits` of `sessions`: `work_that_sets_no_deadline_ends_no_increment_by_an_earlier_life` and `an_increment_that_follows_such_a_life_stays_though_it_comes_before_the_reply`.
+The first was seen to fail with the fault, and the second was written after its removal. Both testers' scripts, in `tests/finds/deadlines`, say `OK`.
