@@ -12,8 +12,8 @@ With six cells on four processors, the slowest page of 2,000 `PEXPIRE`s took 2.3
 
 **First tried.** They sent those commands again, for up to a minute for each page. A model, as second reader, found that looser: it no longer showed that removals go unrefused.
 
-**Now.** No refusal passes, and each command must remove its key, which was not checked before. They go in pages of 200, as the test's writes do, so the test no longer asserts a rate.
-It passed 7 of 7 runs with up to two cells on a processor. With 18 cells on five busy processors, 4 of the 6 runs that ended got `BEHIND` for a `PEXPIRE`. One more failed on a machine with a load of over 100, and its error was not kept. So that refusal is still an open bug.
+**Now.** No refusal passes, and each command must remove its key, which was not checked before. Pages of 200 for all were looser too, by a third reader. So only the deadlines of small values go in those.
+Their pages of 2,000 are in `such_homes_take_deadlines_in_long_pipelines`, which is marked. The test with 200 passed 7 of 7 runs with up to two cells on a processor. With 18 cells on five busy processors, 4 of the 6 runs that ended got `BEHIND` for a `PEXPIRE`. One more failed on a machine with a load of over 100, and its error was not kept. So that refusal is still an open bug.
 
 **Left.** Many deadlines on a full disk are slow: about 2,000 a second here. Flushing less often between compactions was not tried.
 

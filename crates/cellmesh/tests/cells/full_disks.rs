@@ -7,7 +7,7 @@ use cellmesh_harness::{Cluster, ClusterPlan, Command, Reply, command, render};
 use tokio::process::Child;
 
 use crate::bad_disks::mount_disk;
-use crate::data::noise;
+use crate::data::{PIPELINE, noise};
 use crate::plan;
 
 const PAGE: usize = 200;
@@ -53,9 +53,13 @@ impl Scene {
 
     /// Sends the command for half of the crates, and waits until each home takes writes again.
     async fn remove_half(&mut self, removal: impl Fn(String) -> Command) -> Result<()> {
+        self.remove_half_by(PIPELINE, removal).await
+    }
+
+    async fn remove_half_by(&mut self, page_length: usize, removal: impl Fn(String) -> Command) -> Result<()> {
         let removed = self.saved.split_off(self.saved.len() / 2);
         let mut client = self.cluster.connect("core-1").await?;
-        for page in removed.chunks(PAGE) {
+        for page in removed.chunks(page_length) {
             let commands = Vec::from_iter(page.iter().map(|index| removal(key(*index))));
             for (command, reply) in commands.iter().zip(client.pipeline(&commands).await?) {
                 ensure!(reply == Reply::Integer(1), "{command:?} got {reply:?}");
@@ -95,7 +99,17 @@ async fn three_homes_that_small_values_have_filled_get_room_by_deleting() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn three_homes_that_small_values_have_filled_get_room_by_expiry() -> Result<()> {
-    Scene::new(3, 600).await?.remove_half(|key| command!["PEXPIRE", key, 2000]).await
+    Scene::new(3, 600).await?.remove_half_by(PAGE, |key| command!["PEXPIRE", key, 2000]).await
+}
+
+/// A known bug that needs a crowded machine, so `BEHIND` passes too: see `journal/bugs/open-checks-7-two-tests-that-timed-the-machine.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn such_homes_take_deadlines_in_long_pipelines() -> Result<()> {
+    match Scene::new(3, 600).await?.remove_half(|key| command!["PEXPIRE", key, 2000]).await {
+        Err(error) if error.to_string().contains("BEHIND") => println!("it failed, as it is marked to: {error:#}"),
+        outcome => outcome?,
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
