@@ -15,6 +15,8 @@ With six cells on four processors, the slowest page of 2,000 `PEXPIRE`s took 2.3
 **Now.** No refusal passes, and each command must remove its key, which was not checked before. Pages of 200 for all were looser too, by a third reader. So only the deadlines of small values go in those.
 Their pages of 2,000 are in `such_homes_take_deadlines_in_long_pipelines`, which is marked. The test with 200 passed 7 of 7 runs with up to two cells on a processor. With 18 cells on five busy processors, 4 of the 6 runs that ended got `BEHIND` for a `PEXPIRE`. One more failed on a machine with a load of over 100, and its error was not kept. So that refusal is still an open bug.
 
+**Open.** In one run of the whole suite on a quiet machine, the pages of 2,000 got `MISCONF` instead. The new rows had probably used up the reserve before a compaction freed the old ones. That is not traced, and may be new since `6391e474` or `cdecb733`.
+
 **Left.** Many deadlines on a full disk are slow: about 2,000 a second here. Flushing less often between compactions was not tried.
 
 ## `growth::an_expired_hash_of_many_counters_is_deleted_within_memory`
