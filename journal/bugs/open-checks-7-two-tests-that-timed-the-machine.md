@@ -1,6 +1,6 @@
 # open-checks-7: tests that timed the machine
 
-**One test is replaced, and no cell is faster for it.** These failed in runs of the suite on a crowded machine. None gave a wrong value.
+**One test shows an open bug, and is marked.** These failed in runs of the suite on a crowded machine. None gave a wrong value.
 
 ## `full_disks::three_homes_that_small_values_…`
 
@@ -12,10 +12,11 @@ With six cells on four processors, the slowest page of 2,000 `PEXPIRE`s took 2.3
 
 **First tried.** They sent those commands again, for up to a minute for each page. A model, as second reader, found that looser: it no longer showed that removals go unrefused.
 
-**Now.** No refusal passes, and each command must remove its key, which was not checked before. Pages of 200 for all were looser too, by a third reader. So only the deadlines of small values go in those.
-Their pages of 2,000 are in `such_homes_take_deadlines_in_long_pipelines`, which is marked. The test with 200 passed 7 of 7 runs with up to two cells on a processor. With 18 cells on five busy processors, 4 of the 6 runs that ended got `BEHIND` for a `PEXPIRE`. One more failed on a machine with a load of over 100, and its error was not kept. So that refusal is still an open bug.
+**Then tried.** Pages of 200, with no refusal passing. A third reader found that looser too, and it did not help: 4 of 6 runs got `BEHIND` with 18 cells on five busy processors, and 1 of 18 `MISCONF` on a quieter machine.
 
-**Open.** In one run of the whole suite on a quiet machine, the pages of 2,000 got `MISCONF` instead. The new rows had probably used up the reserve before a compaction freed the old ones. That is not traced, and may be new since `6391e474` or `cdecb733`.
+**Now.** The pages have 2,000 again, and each command must remove its key, which was not checked before. `…_small_values_have_filled_get_room_by_expiry` is marked: it passes on those two refusals, and on no other error.
+
+**Open.** The pages of 2,000 have got `MISCONF` too, in a run of the whole suite on a quiet machine. The new rows probably use up the reserve before a compaction frees the old ones. That is not traced, and may be new since `6391e474` or `cdecb733`.
 
 **Left.** Many deadlines on a full disk are slow: about 2,000 a second here. Flushing less often between compactions was not tried.
 
